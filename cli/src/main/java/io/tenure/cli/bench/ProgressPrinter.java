@@ -1,6 +1,5 @@
 package io.tenure.cli.bench;
 
-import java.time.Duration;
 import io.tenure.bench.load.ProgressListener;
 import io.tenure.bench.measure.Latencies;
 import io.tenure.bench.measure.Metric;
@@ -10,6 +9,7 @@ import io.tenure.bench.report.RunSummary;
 import io.tenure.bench.report.TextReport;
 import io.tenure.cli.common.PlainText;
 import java.io.PrintWriter;
+import java.time.Duration;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +32,8 @@ final class ProgressPrinter implements ProgressListener {
 
   /**
    * One second's figures. {@code p99Ms} covers all operation types except queued acquires, and is
-   * null if it is infinite. {@code answerP99Ms} and {@code slowAnswers}, which took over 1 s, leave out the failed ones.
+   * null if it is infinite. {@code answerP99Ms} and {@code slowAnswers}, which took over 1 s, leave
+   * out the failed ones.
    */
   record Second(
       int second,

@@ -1,6 +1,5 @@
 package io.tenure.core.feed;
 
-import io.tenure.protocol.feed.FeedSubscribe;
 import io.tenure.core.Counters;
 import io.tenure.core.NodeContext;
 import io.tenure.core.admission.MemoryAccount;
@@ -9,6 +8,7 @@ import io.tenure.protocol.feed.FeedChanges;
 import io.tenure.protocol.feed.FeedFilter;
 import io.tenure.protocol.feed.FeedNotice;
 import io.tenure.protocol.feed.FeedOpen;
+import io.tenure.protocol.feed.FeedSubscribe;
 import io.tenure.protocol.handshake.Refusal;
 import io.tenure.runtime.Connection;
 import io.tenure.runtime.EncodedFrame;
@@ -166,7 +166,10 @@ final class FeedStream {
     long byteCount =
         closed
             ? 0
-            : BYTES + (long) (subscriptionsByPartition.size() + requests.size()) * getSubscriptionBytes() + outputBytes;
+            : BYTES
+                + (long) (subscriptionsByPartition.size() + requests.size())
+                    * getSubscriptionBytes()
+                + outputBytes;
     memory.charge(byteCount - chargedBytes);
     chargedBytes = byteCount;
     long newExcessBytes = closed || hasMemory() ? 0 : outputBytes;

@@ -19,7 +19,9 @@ final class StreamSteps {
     job = scheduler.createJob(WorkClass.LIVE_FEED, this::runStep);
   }
 
-  /** Calls {@code source}, which handles one item, until it returns false. Never during this call. */
+  /**
+   * Calls {@code source}, which handles one item, until it returns false. Never during this call.
+   */
   void addSource(BooleanSupplier source) {
     sources.add(source);
     job.wake();

@@ -110,6 +110,11 @@ final class CallerQueue {
     if (delayNanos > CallFlow.TARGET_DELAY_NANOS / 2 && queues.isCongested()) {
       window.decreaseWindow(nowNanos - delayNanos, nowNanos);
     }
+    if (delayNanos > ParkedCalls.MAX_PARKED_NANOS && flow != holdCalls) {
+      // The caller's turn may be far off. A shorter wait can be a failover, which needs no
+      // decrease.
+      window.recordDelay(nowNanos - delayNanos, nowNanos, queues.hasLongQueue());
+    }
     boolean urgent = call.isUrgent();
     if (delayNanos > CallFlow.TARGET_DELAY_NANOS && window.isExceeded() && !urgent) {
       refuseRequest(call.getRequest(), QUEUE_REFUSAL);
@@ -207,7 +212,7 @@ final class CallerQueue {
     CreditWindow window = getWindow(call);
     window.recordDelay(call.queuedNanos, queues.getTickNanos(), queues.hasLongQueue());
     if (flow.isEmpty() && window.mayBeLimiting() && memory.canCharge(call.memoryBytes)) {
-      window.increaseWindow(queues.getTickNanos() - call.queuedNanos);
+      window.increaseWindow(call.queuedNanos, queues.getTickNanos(), queues.hasLongQueue());
     }
   }
 

@@ -1,12 +1,12 @@
 package io.tenure.core.node;
 
-import java.util.concurrent.TimeUnit;
 import io.tenure.protocol.request.Credit;
 import io.tenure.runtime.Connection;
+import java.util.concurrent.TimeUnit;
 
 /**
- * The {@link Credit} of one caller's reads or writes. It falls while they queue for too long or take
- * too much memory, so that the excess waits at the caller, where it costs the node nothing. It
+ * The {@link Credit} of one caller's reads or writes. It falls while they queue for too long or
+ * take too much memory, so that the excess waits at the caller, where it costs the node nothing. It
  * doubles while the queue runs empty.
  */
 final class CreditWindow {
@@ -22,6 +22,9 @@ final class CreditWindow {
   /** The calls that a stall has held up are served in less than this. */
   private static final long MIN_LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** How long a small window stays after a late call. The rest of a caller's turn is prompt. */
+  private static final long HOLD_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private static final long NOT_LATE = Long.MAX_VALUE;
 
   private final Connection connection;
@@ -31,6 +34,7 @@ final class CreditWindow {
   private long answeredBytesSinceChange;
   private long lastDecreaseNanos = -1;
   private long firstLateNanos = NOT_LATE;
+  private long holdEndNanos;
   private int peakWindowBytes = Credit.INITIAL_WINDOW_BYTES;
 
   CreditWindow(Connection connection, boolean forWrites) {
@@ -55,19 +59,26 @@ final class CreditWindow {
   void decreaseWindow(long causeNanos, long nowNanos) {
     if (causeNanos > lastDecreaseNanos) {
       lastDecreaseNanos = nowNanos;
-      setWindow(Math.min(windowBytes, Math.max(MIN_WINDOW_BYTES, Math.min(windowBytes, pendingBytes) / 2)));
+      setWindow(
+          Math.min(
+              windowBytes, Math.max(MIN_WINDOW_BYTES, Math.min(windowBytes, pendingBytes) / 2)));
     }
   }
 
   /**
-   * Accounts for a call that leaves the queue, which it entered at {@code queuedNanos}.
+   * Accounts for the first call of the queue, which it entered at {@code queuedNanos}.
    *
    * @param mayDecrease whether the node has enough queued calls to stay busy with smaller windows
    */
   void recordDelay(long queuedNanos, long nowNanos, boolean mayDecrease) {
     long delayNanos = nowNanos - queuedNanos;
     firstLateNanos = delayNanos > MAX_DELAY_NANOS ? Math.min(firstLateNanos, nowNanos) : NOT_LATE;
-    if (mayDecrease && firstLateNanos <= nowNanos - MIN_LATE_NANOS && queuedNanos > lastDecreaseNanos) {
+    if (delayNanos > MAX_DELAY_NANOS) {
+      holdEndNanos = nowNanos + HOLD_NANOS;
+    }
+    if (mayDecrease
+        && firstLateNanos <= nowNanos - MIN_LATE_NANOS
+        && queuedNanos > lastDecreaseNanos) {
       lastDecreaseNanos = nowNanos;
       setWindow(Math.min(windowBytes, pendingBytes) * (MAX_DELAY_NANOS * 3 / 4) / delayNanos);
     }
@@ -84,11 +95,18 @@ final class CreditWindow {
             && answeredBytesSinceChange > windowBytes / 2);
   }
 
-  /** Raises the window after a call that waited for {@code delayNanos} has emptied the queue. */
-  void increaseWindow(long delayNanos) {
-    if (delayNanos == 0) {
+  /**
+   * Raises the window after a call has emptied the queue.
+   *
+   * @param nodeIsBusy whether other callers' queues are long
+   */
+  void increaseWindow(long queuedNanos, long nowNanos, boolean nodeIsBusy) {
+    if (nowNanos - queuedNanos > MAX_DELAY_NANOS / 2) {
+      return;
+    }
+    if (nowNanos >= holdEndNanos) {
       setWindow(Math.max(MIN_WINDOW_BYTES, 2L * windowBytes));
-    } else if (delayNanos <= MAX_DELAY_NANOS / 2) {
+    } else if (!nodeIsBusy || windowBytes >= MIN_WINDOW_BYTES) {
       setWindow(2L * windowBytes);
     }
   }

@@ -1,10 +1,10 @@
 package io.tenure.storage.log;
 
-import io.tenure.runtime.YieldPoints;
 import io.tenure.core.store.DataDamagedException;
 import io.tenure.runtime.ByteWriter;
 import io.tenure.runtime.Directory;
 import io.tenure.runtime.DiskFile;
+import io.tenure.runtime.YieldPoints;
 import io.tenure.storage.DiskErrors;
 import java.io.EOFException;
 import java.io.IOException;

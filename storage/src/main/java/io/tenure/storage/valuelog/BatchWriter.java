@@ -2,8 +2,8 @@ package io.tenure.storage.valuelog;
 
 import io.tenure.core.state.format.Keyspace;
 import io.tenure.runtime.StateStore;
-import io.tenure.storage.log.DiskFullException;
 import io.tenure.runtime.YieldPoints;
+import io.tenure.storage.log.DiskFullException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;

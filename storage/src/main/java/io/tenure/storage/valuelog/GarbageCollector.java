@@ -2,8 +2,8 @@ package io.tenure.storage.valuelog;
 
 import io.tenure.core.store.DataDamagedException;
 import io.tenure.core.store.UnreadableDataException;
-import io.tenure.storage.log.DiskFullException;
 import io.tenure.runtime.YieldPoints;
+import io.tenure.storage.log.DiskFullException;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -127,7 +127,7 @@ class CallQueueTest {
         Stream.generate(() -> cluster.connectClient().getApi()).limit(40).toList();
     clients.forEach(client -> cluster.awaitResult(client.putAsync("key", "value")));
     backlog = 0.99; // One write commits at a time.
-    primary.getDisk().setSyncLatency(ofMillis(10), ofMillis(10));
+    primary.getDisk().setSyncLatency(ofMillis(4), ofMillis(4));
     long idleBytes = buffers.getUsedBytes();
     List<CompletableFuture<Long>> puts = new ArrayList<>();
 
@@ -137,12 +137,13 @@ class CallQueueTest {
     }
 
     assertThat(buffers.getUsedBytes() - idleBytes).isLessThan(100_000);
-    assertThat(puts.stream().filter(put -> !put.isDone()).count()).isLessThan(clients.size() * 20L);
+    assertThat(puts.stream().filter(put -> !put.isDone()).count()).isLessThan(puts.size() / 4);
     assertThat(cluster.getCount(Counters.Event.OVERLOAD_REFUSALS)).isZero();
     assertThat(lock.isHeld()).isTrue();
     backlog = 0;
     cluster.runFor(ofSeconds(1));
-    assertThat(measureLatency(clients.getFirst().putAsync("key", "value"))).isLessThan(ofMillis(50));
+    assertThat(measureLatency(clients.getFirst().putAsync("key", "value")))
+        .isLessThan(ofMillis(50));
   }
 
   @Test
@@ -202,7 +203,8 @@ class CallQueueTest {
     assertThat(listCredits(connection)).as("credits after a stall alone").isEmpty();
     connectToPrimary().sendFrames(createRequests(8_000, SMALL_PUT));
     connection.sendFrames(createRequests(1, SMALL_PUT));
-    assertThat(listCredits(connection)).containsExactly(new Credit(true, 16 << 10));
+    assertThat(listCredits(connection))
+        .containsExactly(new Credit(true, Credit.CALL_OVERHEAD_BYTES));
 
     backlog = 0;
     for (int count = 0; count < 20; count++) {

@@ -1,8 +1,8 @@
 package io.tenure.client.internal.call;
 
-import io.tenure.client.internal.link.ClientLoad;
 import io.tenure.client.internal.link.Backoff;
 import io.tenure.client.internal.link.Call;
+import io.tenure.client.internal.link.ClientLoad;
 import io.tenure.client.internal.link.NodeLink;
 import io.tenure.client.internal.link.NodeLinks;
 import io.tenure.client.internal.link.PushListener;

@@ -1,11 +1,11 @@
 package io.tenure.client.internal.call;
 
-import io.tenure.protocol.ErrorCode;
 import io.tenure.client.ClientOptions;
 import io.tenure.client.OverloadedException;
 import io.tenure.client.internal.link.Call;
 import io.tenure.client.internal.support.Errors;
 import io.tenure.client.internal.support.Futures;
+import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.OperationValidator;
 import io.tenure.protocol.request.Result;

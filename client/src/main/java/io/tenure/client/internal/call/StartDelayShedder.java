@@ -10,7 +10,10 @@ import java.util.concurrent.TimeUnit;
 final class StartDelayShedder {
   private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  /** An overload starts once the calls of this long a time have all been late, and the delay has doubled. */
+  /**
+   * An overload starts once the calls of this long a time have all been late, and the delay has
+   * doubled.
+   */
   private static final long ONSET_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private static final long OVERLOAD_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
@@ -42,6 +45,7 @@ final class StartDelayShedder {
       firstLateSubmitNanos = submitNanos;
       firstLateDelayNanos = delayNanos;
     }
-    return firstLateSubmitNanos <= submitNanos - ONSET_NANOS && delayNanos > 2 * firstLateDelayNanos;
+    return firstLateSubmitNanos <= submitNanos - ONSET_NANOS
+        && delayNanos > 2 * firstLateDelayNanos;
   }
 }

@@ -127,7 +127,9 @@ final class NodeStream implements ConnectionHandler {
     }
   }
 
-  /** Returns whether to leave the node. A longer timeout does not apply once the map has it down. */
+  /**
+   * Returns whether to leave the node. A longer timeout does not apply once the map has it down.
+   */
   private boolean checkSilence() {
     if (silentTicks < SilenceTimeout.MIN_TICKS) {
       return false;

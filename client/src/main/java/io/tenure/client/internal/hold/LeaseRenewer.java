@@ -300,7 +300,9 @@ final class LeaseRenewer {
   private void renewOnSchedule() {
     scheduleRenewal(drawIntervalNanos());
     // A renewal that still waits for a primary would state less time than this one.
-    pendingRenewals.stream().filter(call -> call.state != Call.State.SENT).forEach(this::abandonCall);
+    pendingRenewals.stream()
+        .filter(call -> call.state != Call.State.SENT)
+        .forEach(this::abandonCall);
     pendingRenewals.add(sendRenewal(this::handleScheduledResult));
   }
 
@@ -326,7 +328,8 @@ final class LeaseRenewer {
       for (Call pending : pendingRenewals) {
         if (pending.state == Call.State.SENT) {
           latestDeadlineNanos =
-              Math.max(latestDeadlineNanos, pending.firstSendNanos + Limits.discountSlew(periodNanos));
+              Math.max(
+                  latestDeadlineNanos, pending.firstSendNanos + Limits.discountSlew(periodNanos));
         }
       }
       timeoutNanos = Math.min(timeoutNanos, latestDeadlineNanos - loop.getNanos());

@@ -9,7 +9,10 @@ import java.util.concurrent.TimeUnit;
  * journal/admission-by-time.md.
  */
 final class DelayWindow {
-  /** A response is late if it takes this much longer than the link's fastest, and half again as long. */
+  /**
+   * A response is late if it takes this much longer than the link's fastest, and half again as
+   * long.
+   */
   private static final long TARGET_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private static final long MIN_BYTES = 8 << 10;

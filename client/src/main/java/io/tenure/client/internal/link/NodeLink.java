@@ -133,7 +133,8 @@ public final class NodeLink extends Link {
    *
    * @param shedCount how many calls have been refused for {@code newCall} already
    */
-  public @Nullable Call selectShedCall(Call newCall, int shedCount, ClientLoad load, long nowNanos) {
+  public @Nullable Call selectShedCall(
+      Call newCall, int shedCount, ClientLoad load, long nowNanos) {
     return hasBacklog() && isServing()
         ? getBacklog(newCall).selectShedCall(newCall, shedCount, load, nowNanos)
         : null;

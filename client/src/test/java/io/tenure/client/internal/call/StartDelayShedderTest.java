@@ -21,7 +21,8 @@ class StartDelayShedderTest {
 
   @Test
   void refusesNoCallAfterAPause() {
-    assertThat(listRefusedMillis(0, 20_000, millis -> Math.max(millis, 5_000 + millis / 2))).isEmpty();
+    assertThat(listRefusedMillis(0, 20_000, millis -> Math.max(millis, 5_000 + millis / 2)))
+        .isEmpty();
   }
 
   @Test
@@ -35,7 +36,8 @@ class StartDelayShedderTest {
   }
 
   /** Submits a call in each millisecond, which starts at the result of {@code startMillis}. */
-  private List<Integer> listRefusedMillis(int fromMillis, int toMillis, IntUnaryOperator startMillis) {
+  private List<Integer> listRefusedMillis(
+      int fromMillis, int toMillis, IntUnaryOperator startMillis) {
     return IntStream.range(fromMillis, toMillis)
         .filter(
             millis ->

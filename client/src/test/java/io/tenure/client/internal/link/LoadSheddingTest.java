@@ -141,7 +141,7 @@ class LoadSheddingTest {
   void refusesNoCallOfASingleBurstOrBehindIt() {
     warmUp();
     for (int count = 0; count < 15 * CAPACITY; count++) {
-      startPut();
+      var unused = startPut();
     }
 
     offerLoad(0.2, ofSeconds(25));
@@ -242,7 +242,7 @@ class LoadSheddingTest {
     double dueCount = 0;
     for (long step = 0; step < duration.dividedBy(STEP); step++) {
       for (dueCount += load * CAPACITY * STEP.toMillis() / 1000; dueCount >= 1; dueCount--) {
-        startPut();
+        var unused = startPut();
       }
       simulation.runFor(STEP);
     }
@@ -255,11 +255,13 @@ class LoadSheddingTest {
         .putAsync(key, VALUE)
         .whenComplete(
             (version, failure) -> {
-              Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+              Throwable cause =
+                  failure instanceof CompletionException ? failure.getCause() : failure;
               if (cause == null) {
                 latencies.add(Duration.ofNanos(simulation.getNanos() - startNanos));
               } else {
-                refusedStartNanos.add(cause instanceof OverloadedException ? startNanos : Long.MAX_VALUE);
+                refusedStartNanos.add(
+                    cause instanceof OverloadedException ? startNanos : Long.MAX_VALUE);
               }
             });
   }

@@ -1,12 +1,12 @@
 package io.tenure.core.state.machine;
 
-import io.tenure.runtime.YieldPoints;
 import io.tenure.core.state.committed.CommittedState;
 import io.tenure.core.state.committed.StateResources;
 import io.tenure.core.state.format.Keyspace;
 import io.tenure.core.store.DataDamagedException;
 import io.tenure.runtime.Sha256;
 import io.tenure.runtime.StateStore;
+import io.tenure.runtime.YieldPoints;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
