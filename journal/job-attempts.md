@@ -56,4 +56,6 @@ So counting attempts costs about a tenth of one queue's highest rate, by the med
 | Behind 1,000 delayed jobs | 0.98 | 1.9 | 1.7 | 2.6 | 1,092 |
 | Behind 1,000,000 delayed jobs | 0.72 | 1.8 | 1.7 | 2.9 | 1,080 |
 
-The first claim, which reads past the delayed jobs, took 30 ms and 4.3 s. The pages of a million jobs with their delays are about 200 MB, and scans are paced at 64 MiB/s, which would explain most of that.
+The first claim, which reads past the delayed jobs, took 30 ms and 4.3 s. The pages of a million jobs with their delays are about 200 MB, and scans are paced at 64 MiB/s, which would explain most of that. So it grows with the values' size; no cheaper way to find the ready jobs was built.
+
+On four busy cores, one claim moved 100,000 jobs that had used their attempts in 3.2 s, and then returned the job behind them.
