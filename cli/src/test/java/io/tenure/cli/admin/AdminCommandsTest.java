@@ -90,6 +90,42 @@ final class AdminCommandsTest {
   }
 
   @Test
+  void startsFromEarliestOnlyAfterGapIsDeclaredLost() throws Exception {
+    startCluster(3, 1, Map.of("journal_segment_bytes", "64KiB", "checkpoint_interval", "100ms"));
+    String declaration = "partition declare-history-lost --timeout 30s";
+    assertOutput(declaration, ExitCodes.INVALID_INPUT, "either partition numbers or --all");
+    assertOutput(declaration + " 1", ExitCodes.INVALID_INPUT, "0 to 0");
+    assertOutput(declaration + " --all", ExitCodes.SUCCESS, "no replica reports missing history");
+    assertOutput(declaration + " 0", ExitCodes.SUCCESS, "partition 0 starts at index 1");
+    String read = "feed --until-caught-up --prefix order/ --from earliest --timeout 2s";
+    runJsonCommand("put order/1 packed");
+    // Many checkpoints pass meanwhile, so no start needs the first files.
+    Polling.waitUntil(
+        () -> {
+          runJsonCommand("put filler " + "x".repeat(20_000));
+          return cluster.getNodes().stream()
+              .allMatch(node -> Files.exists(getArchiveFile(node, 15)));
+        });
+    runJsonCommand("put order/2 packed");
+    cluster.getNodes().forEach(LocalProcess::kill);
+    for (LocalProcess node : cluster.getNodes()) {
+      Files.delete(getArchiveFile(node, 1));
+      Files.delete(getArchiveFile(node, 2));
+    }
+    startNodes();
+    awaitStatus("feed history is missing", "declare-history-lost");
+    runCommand(read).requireExitCode(ExitCodes.UNAVAILABLE);
+
+    assertThat(runJsonCommand(declaration + " --all").get("history_floor").asLong())
+        .isGreaterThan(2);
+
+    awaitStatus("healthy");
+    assertThat(runCommand(read).requireExitCode(ExitCodes.SUCCESS).output())
+        .contains("order/2")
+        .doesNotContain("order/1");
+  }
+
+  @Test
   void continuesFromSoleSurvivorAfterOthersAreDeclaredLost() throws Exception {
     startCluster(3, 1);
     long version = runJsonCommand("put key stored-value").get("version").asLong();
@@ -234,16 +270,25 @@ final class AdminCommandsTest {
   }
 
   private void startCluster(int nodeCount, int partitionCount) throws IOException {
+    startCluster(nodeCount, partitionCount, Map.of("primary_balance_delay", "100ms"));
+  }
+
+  private void startCluster(int nodeCount, int partitionCount, Map<String, String> settings)
+      throws IOException {
     cluster =
         LocalCluster.open(
             directory.resolve("cluster"),
             ClusterLayout.createOnFreePorts(nodeCount, 1, partitionCount),
-            Map.of("primary_balance_delay", "100ms"),
+            settings,
             List.of());
     cluster.start();
     // Partitions serve before all of their replicas are in sync.
     Polling.waitUntil(
         () -> runCommand("status --json").output().contains("{\"health\":\"healthy\""));
+  }
+
+  private static Path getArchiveFile(LocalProcess node, int fileId) {
+    return node.getDirectory().resolve("journal/archive-%010d".formatted(fileId));
   }
 
   private void startNodes() throws IOException {

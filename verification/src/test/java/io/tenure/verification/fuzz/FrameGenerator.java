@@ -80,6 +80,7 @@ final class FrameGenerator {
             .importPackages(
                 "io.tenure.protocol",
                 "io.tenure.core.replication.message",
+                "io.tenure.core.heartbeat",
                 "io.tenure.core.history")
             .stream()
             .filter(type -> type.isRecord() && type.isAssignableTo(Message.class))

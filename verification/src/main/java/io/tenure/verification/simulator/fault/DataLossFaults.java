@@ -1,5 +1,8 @@
 package io.tenure.verification.simulator.fault;
 
+import io.tenure.core.replication.message.TransferRequest;
+import io.tenure.protocol.FrameTypes;
+import io.tenure.verification.simulator.FrameRules;
 import io.tenure.verification.simulator.SimulatedCluster;
 import io.tenure.verification.simulator.SimulatedManager;
 import io.tenure.verification.simulator.SimulatedNode;
@@ -54,6 +57,7 @@ final class DataLossFaults {
                     "rolled_back_disk", server -> scheduleRollback(selectFaultyServer(server))),
                 new Fault("several_bad_disks", _ -> scheduleSeveralLosses()),
                 new Fault("unmounted_volumes", _ -> unmountVolumes()),
+                new Fault("last_history_copy", _ -> isolateLastHistoryCopy()),
                 new Fault(
                     "rolled_back_state",
                     _ ->
@@ -153,17 +157,52 @@ final class DataLossFaults {
 
   /** Restarts the replicas of a partition, some or all of them on an empty mount point. */
   private void unmountVolumes() {
-    for (SimulatedNode node : drawReplicas()) {
-      context.crashHost(node);
-      if (context.choices.drawBoolean(0.75) && unmountedServers.add(node)) {
-        SimulatedServer.Backup volume = node.unmountVolume();
-        context.scheduleRepair(
-            () -> {
-              replaceDisk(node, _ -> volume.restoreDisk());
-              unmountedServers.remove(node);
-            });
-      }
+    drawReplicas().forEach(node -> crashAndUnmount(node, /* unmountProbability= */ 0.75));
+  }
+
+  private void crashAndUnmount(SimulatedNode node, double unmountProbability) {
+    context.crashHost(node);
+    if (context.choices.drawBoolean(unmountProbability) && unmountedServers.add(node)) {
+      SimulatedServer.Backup volume = node.unmountVolume();
+      context.scheduleRepair(
+          () -> {
+            replaceDisk(node, _ -> volume.restoreDisk());
+            unmountedServers.remove(node);
+          });
     }
+  }
+
+  /**
+   * Rebuilds all replicas of a partition but one while no history can be copied, and then stops
+   * that one, which may return without its volume (R23).
+   */
+  private void isolateLastHistoryCopy() {
+    if (!cluster.isHealthy() || faultyNode.hasFlippedBits()) {
+      return;
+    }
+    List<SimulatedNode> nodes = drawReplicas();
+    SimulatedNode survivor = nodes.removeLast();
+    FrameRules.Rule rule =
+        cluster
+            .getFrameRules()
+            .dropFrames(
+                frame ->
+                    frame.type() == FrameTypes.TRANSFER_REQUEST
+                        && TransferRequest.decode(frame.body()).content()
+                            == TransferRequest.Content.HISTORY);
+    faultyNode = nodes.getFirst();
+    for (SimulatedNode node : nodes) {
+      context.crashHost(node);
+      node.wipeDisk();
+    }
+    context.scheduleRepair(
+        () -> {
+          crashAndUnmount(survivor, /* unmountProbability= */ 0.5);
+          if (context.choices.drawBoolean(0.5)) {
+            context.delayRestart(survivor);
+          }
+          rule.remove();
+        });
   }
 
   private void scheduleStateRollback(SimulatedNode node) {
