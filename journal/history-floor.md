@@ -45,6 +45,26 @@ The managers now keep their check for a partition until it has a floor.
 
 The archive could already hold ranges before a gap, after a lost file. The journal cannot. Holding detached runs there was rejected: the archive orders files by id, so a late run would override copied history.
 An install now waits until the log's records are archived, which ends the journal segment early, and a manifest then says how much the next reset keeps.
-The manifest precedes the state's commit, so a crash between state and log keeps the same records, and a replica whose records a recovery has lost keeps none. It needed no new journal entry.
+The manifest precedes the state's commit, so a crash between state and log keeps the same records, and never one that a recovery has lost. It needed no new journal entry.
+
+At first a replica with lost records kept none. Five seeds, four of them in one campaign, failed `HistoryIsKept` for that: the map merges old recoveries, so a replica that has missed five restarts takes good records for lost, and dropped the certain ones before them too.
+It now keeps and serves those.
 
 Keeping the history through the deletion of a damaged replica would make rule 4 needless there. It was not built, because the replica would need room for two states.
+
+## Results
+
+All on a busy 32-core machine, so none of these is a timing.
+
+| Check | Result |
+| --- | --- |
+| The four scripts of the bugs, on real processes | Pass. The first reached its trigger only once it drained the unmounted node; 0.2.0 then lost the history |
+| 15 scripts of earlier history bugs | Pass |
+| A cluster of 0.2.0 with trims: upgraded, one node back and forth, finalized, and a gap read by both releases' clients | Both get `UNAVAILABLE` in the gap, and `CURSOR_EXPIRED` after the declaration |
+| 2,048 partitions on three nodes, `retention_bytes=8MiB`, 600 writes/s, one node rebuilt | Six starts from `earliest` succeed. The floor records are about 35 a second on each primary's node |
+| 700 seeds with denser disk faults, snapshots after 4 KiB of log, and 285 upgrades in mid-run | No failure. 47 declarations, 616 snapshots that kept history |
+
+Ordinary seeds rarely produced a gap (1 of 400), because a small log is replayed whole. The fault `last_history_copy` was added for that.
+The first liveness check was wrong: it required a complete member in all partitions at one instant, which continuous trims never allow. Two seeds failed it.
+
+A put executes one more store and two comparisons, and a partition whose primary is complete sends no message for the floor. Neither was timed.

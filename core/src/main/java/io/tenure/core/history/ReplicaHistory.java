@@ -15,9 +15,12 @@ import org.jspecify.annotations.Nullable;
 
 /** One replica's part of R23: its floor, its reports and its request to delete its log. */
 public final class ReplicaHistory {
-  private static final long DELETION_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MIN_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** Outlasts the timeout of a request, which its store then repeats. */
+  /** A gap can keep thousands of a node's logs for a whole retention. */
+  private static final long MAX_RETRY_NANOS = TimeUnit.SECONDS.toNanos(8);
+
+  /** Outlasts the interval at which a store repeats its request. */
   private static final long SOURCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(15);
 
   private final HistoryService service;
@@ -29,6 +32,8 @@ public final class ReplicaHistory {
 
   /** {@code Long.MIN_VALUE} before the first request, and {@code Long.MAX_VALUE} during one. */
   private long deletionRetryNanos = Long.MIN_VALUE;
+
+  private long retryIntervalNanos = MIN_RETRY_NANOS;
 
   ReplicaHistory(HistoryService service, LogStore store, Replica replica) {
     this.service = service;
@@ -69,6 +74,7 @@ public final class ReplicaHistory {
       requestDeletion(config);
     } else if (deletionRetryNanos != Long.MAX_VALUE) {
       deletionRetryNanos = Long.MIN_VALUE;
+      retryIntervalNanos = MIN_RETRY_NANOS;
     }
   }
 
@@ -169,7 +175,8 @@ public final class ReplicaHistory {
         HistoryRequest.Kind.CONFIRM_DELETION,
         List.of(createReport()),
         confirmation -> {
-          deletionRetryNanos = service.getNanos() + DELETION_RETRY_NANOS;
+          deletionRetryNanos = service.getNanos() + retryIntervalNanos;
+          retryIntervalNanos = Math.min(MAX_RETRY_NANOS, 2 * retryIntervalNanos);
           if (confirmation.isPresent() && findUnassignedConfig() != null) {
             // A join since the confirmation has raised the epoch, which voids it.
             replica.deleteData(confirmation.get().epoch());

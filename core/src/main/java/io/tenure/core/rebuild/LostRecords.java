@@ -27,6 +27,9 @@ final class LostRecords {
 
   private boolean stateLost;
 
+  /** While the state is lost: the last record that is known to be in the history, or 0. */
+  private long lastKeptIndex;
+
   LostRecords(ReplicaLog log, LogStore store, Counters counters) {
     this.log = log;
     this.store = store;
@@ -36,6 +39,11 @@ final class LostRecords {
   /** Returns whether lost records have committed here, so that only a snapshot can remove them. */
   boolean isStateLost() {
     return stateLost;
+  }
+
+  /** Returns the index up to which this replica's applied records are the partition's history. */
+  long getLastKeptIndex() {
+    return stateLost ? Math.min(lastKeptIndex, log.getAppliedIndex()) : log.getAppliedIndex();
   }
 
   long getCheckedPrimaryEpoch() {
@@ -62,6 +70,8 @@ final class LostRecords {
     if (!mayHaveLost(points, log.getLastPosition())) {
       return false;
     }
+    long maxKeptIndex = stateLost ? lastKeptIndex : Long.MAX_VALUE;
+    lastKeptIndex = 0;
     stateLost |= mayHaveLost(points, log.getCommitPosition());
     counters.increment(Counters.Event.LOST_RECORD_ALARMS);
     LOGGER.error(
@@ -73,7 +83,7 @@ final class LostRecords {
         stateLost ? "some of which were acknowledged" : "which may have been acknowledged",
         log.getPartition(),
         points);
-    saveChunk(points, log.getLastIndex(), onSaved);
+    saveChunk(points, log.getLastIndex(), maxKeptIndex, onSaved);
     return true;
   }
 
@@ -81,7 +91,8 @@ final class LostRecords {
     return RecoveryPoint.mayHaveLost(points, position.primaryEpoch(), position.index());
   }
 
-  private void saveChunk(List<RecoveryPoint> points, long toIndex, Runnable onSaved) {
+  private void saveChunk(
+      List<RecoveryPoint> points, long toIndex, long maxKeptIndex, Runnable onSaved) {
     store.readBackward(
         log.getPartition(),
         toIndex,
@@ -89,6 +100,10 @@ final class LostRecords {
         records -> {
           List<LogRecord> lost =
               records.stream().filter(record -> mayHaveLost(points, record.getPosition())).toList();
+          if (lost.size() < records.size()) {
+            LogRecord kept = records.get(records.size() - lost.size() - 1);
+            lastKeptIndex = Math.min(maxKeptIndex, kept.getIndex());
+          }
           if (lost.isEmpty() && toIndex < log.getLastIndex()) {
             onSaved.run();
             return;
@@ -102,7 +117,8 @@ final class LostRecords {
               lost,
               lost.isEmpty() || lost.size() < records.size()
                   ? onSaved
-                  : () -> saveChunk(points, lost.getFirst().getPreviousIndex(), onSaved));
+                  : () ->
+                      saveChunk(points, lost.getFirst().getPreviousIndex(), maxKeptIndex, onSaved));
         });
   }
 }

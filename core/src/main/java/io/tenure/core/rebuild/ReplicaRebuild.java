@@ -122,6 +122,11 @@ final class ReplicaRebuild implements ReplicaTransfer {
   }
 
   @Override
+  public boolean mayHaveLostRecord(long index) {
+    return hasLostState() && index > lostRecords.getLastKeptIndex();
+  }
+
+  @Override
   public void handlePromotion(long primaryEpoch) {
     lostRecords.markCurrent(primaryEpoch);
   }
@@ -233,16 +238,17 @@ final class ReplicaRebuild implements ReplicaTransfer {
     if (log.getAges().isStarted()) {
       log.limitAgesForSnapshot(findCommonIndex(position));
     }
-    long keptIndex = hasLostState() ? 0 : log.getAppliedIndex();
+    long keptIndex = findKeptIndex();
     beginReplacement();
     installedIndex = position.index();
     log.getState().setSourceNodeId(sourceNodeId);
     // After a restart, the snapshot's deadlines must not meet an older clock sample (R11).
-    if (findLevel2Search() == null) {
-      store.keepHistory(log.getPartition(), keptIndex, () -> commitSnapshot(sink));
-    } else {
-      store.requestSync(() -> commitSnapshot(sink));
-    }
+    store.keepHistory(log.getPartition(), keptIndex, () -> commitSnapshot(sink));
+  }
+
+  /** Returns the last record that a snapshot must keep as history (R23), or 0. */
+  private long findKeptIndex() {
+    return findLevel2Search() == null ? lostRecords.getLastKeptIndex() : 0;
   }
 
   /**

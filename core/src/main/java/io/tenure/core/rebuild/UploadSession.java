@@ -245,7 +245,7 @@ final class UploadSession implements ConnectionHandler {
     if ((appliedIndex > 0 && request.toIndex() > appliedIndex)
         || config == null
         || config.primaryEpoch() < request.primaryEpoch()
-        || replica.getTransfer().hasLostState()) {
+        || replica.getTransfer().mayHaveLostRecord(request.toIndex())) {
       close();
       return;
     }

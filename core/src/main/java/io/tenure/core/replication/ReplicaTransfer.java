@@ -23,6 +23,9 @@ public interface ReplicaTransfer {
   /** Returns whether lost records have committed here, so that only a snapshot can remove them. */
   boolean hasLostState();
 
+  /** Returns whether the committed record at {@code index} may be one of those. */
+  boolean mayHaveLostRecord(long index);
+
   /** Notes that this replica is promoted, which makes its data the partition's history. */
   void handlePromotion(long primaryEpoch);
 

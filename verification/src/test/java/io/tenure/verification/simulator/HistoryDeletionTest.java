@@ -70,6 +70,34 @@ class HistoryDeletionTest extends HistoryScenario {
   }
 
   @Test
+  void keepsRecordsBeforeThoseThatRecoveriesMayHaveLost() {
+    spare.kill();
+    restartNodes(List.of(primary, secondary, secondaries.getLast()));
+    cluster.awaitResult(client.putAsync("order/2", "packed"));
+    cluster.runFor(Duration.ofSeconds(1));
+    secondary.kill();
+    cluster.runFor(Duration.ofSeconds(3));
+    // The map merges old recoveries, so the stopped replica takes its last records for lost.
+    for (int count = 0; count < 6; count++) {
+      restartNodes(List.of(primary, secondaries.getLast()));
+    }
+    holdHistoryRequests();
+
+    secondary.start();
+    cluster.runFor(SETTLE_TIME);
+
+    assertThat(secondary.getCounters().getCount(Counters.Event.LOST_RECORD_ALARMS)).isOne();
+    assertThat(secondary.getCounters().getCount(Counters.Event.SNAPSHOTS_INSTALLED)).isOne();
+    assertThat(secondary.getHistoryBounds(0).intactIndex()).isOne();
+  }
+
+  private void restartNodes(List<SimulatedNode> nodes) {
+    nodes.forEach(SimulatedNode::kill);
+    nodes.forEach(SimulatedNode::start);
+    cluster.runFor(Duration.ofSeconds(5));
+  }
+
+  @Test
   void keepsUnassignedLogUntilSecondMemberHasItsHistory() {
     replaceNodeWithLastCopy();
     FrameRules.Rule rule =

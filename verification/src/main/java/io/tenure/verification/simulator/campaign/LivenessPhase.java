@@ -80,12 +80,15 @@ final class LivenessPhase {
         TIMEOUT,
         () -> partitions.stream().allMatch(this::isOnActiveNodes));
     awaitCondition("every partition has three in-sync replicas", TIMEOUT, cluster::isHealthy);
+    // The floor follows each trim with a delay, so the partitions need not be complete at once.
+    Set<Integer> incompletePartitions = new TreeSet<>(partitions);
     awaitCondition(
         "a member has each partition's history",
         TIMEOUT,
-        () ->
-            !cluster.getMap().getMode().hasLevel3()
-                || partitions.stream().allMatch(this::hasCompleteMember));
+        () -> {
+          incompletePartitions.removeIf(this::hasCompleteMember);
+          return incompletePartitions.isEmpty() || !cluster.getMap().getMode().hasLevel3();
+        });
     awaitCondition(
         "unassigned replicas are deleted",
         TIMEOUT,

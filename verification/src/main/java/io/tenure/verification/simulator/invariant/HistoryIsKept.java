@@ -78,6 +78,9 @@ public final class HistoryIsKept extends Invariant {
     if (!node.hasLevel3() || index > commitIndex || log.hasLostRecords()) {
       return;
     }
+    if (log.getRecordsFrom(index).stream().limit(1).anyMatch(node.getLog(partition)::isSaved)) {
+      return; // The record has moved to a file of lost records (R7).
+    }
     if (node.findReplicas() == null && node.hasStateOfAnotherTime()) {
       return; // The fault has destroyed the replica: its log does not lead to its state.
     }

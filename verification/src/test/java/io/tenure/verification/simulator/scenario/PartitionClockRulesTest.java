@@ -388,6 +388,8 @@ class PartitionClockRulesTest extends ScriptedPartition {
   }
 
   private void writeBeyondRetention() {
+    // The commit of a later floor record would replace the learner's time too.
+    rules.dropFrames(frame -> frame.type() == FrameTypes.HISTORY_REQUEST);
     for (int i = 0; i < 40; i++) {
       cluster.awaitResult(client.putAsync("filler", new byte[100_000]));
     }

@@ -40,7 +40,12 @@ final class HistoryVariants {
                 "Snapshot deletes the history",
                 DELETION + "keepsOlderRangeThroughSnapshotAndRestart")
             .replaceSource(
-                "core.rebuild.ReplicaRebuild", "hasLostState() ? 0 : log.getAppliedIndex()", "0"),
+                "core.rebuild.ReplicaRebuild", "keptIndex = findKeptIndex()", "keptIndex = 0"),
+        new BrokenVariant(
+                "Replica with lost records keeps none",
+                DELETION + "keepsRecordsBeforeThoseThatRecoveriesMayHaveLost")
+            .replaceSource(
+                "core.rebuild.LostRecords", "Math.min(maxKeptIndex, kept.getIndex())", "0"),
         new BrokenVariant(
                 "History is copied only from assigned nodes",
                 DELETION + "copiesFromNodeThatWasUnassignedWhileUnmounted")

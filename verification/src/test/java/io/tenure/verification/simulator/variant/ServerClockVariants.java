@@ -154,7 +154,7 @@ final class ServerClockVariants {
                 "PartitionClockRulesTest.ignoresSavedTimeOfLearnerThatRestartedWhileInstallingLease")
             .replaceSource(
                 "core.rebuild.ReplicaRebuild",
-                "store.requestSync(() -> commitSnapshot(sink));",
+                "store.keepHistory(log.getPartition(), keptIndex, () -> commitSnapshot(sink));",
                 "commitSnapshot(sink);"),
         new BrokenVariant(
                 "A lease is flushed before the lowered time is synced",
