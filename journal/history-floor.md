@@ -49,6 +49,7 @@ The manifest precedes the state's commit, so a crash between state and log keeps
 
 At first a replica with lost records kept none. Five seeds, four of them in one campaign, failed `HistoryIsKept` for that: the map merges old recoveries, so a replica that has missed five restarts takes good records for lost, and dropped the certain ones before them too.
 It now keeps and serves those.
+Another seed lost a trim mark: a full disk cannot wait for a manifest, and lost power before the next one. The trim that precedes a reset is now a journal entry.
 
 Keeping the history through the deletion of a damaged replica would make rule 4 needless there. It was not built, because the replica would need room for two states.
 

@@ -286,7 +286,7 @@ final class ReplicaRebuild implements ReplicaTransfer {
     }
     cancelMemoryRetry();
     node.counters().increment(Counters.Event.REPLICAS_DELETED);
-    if (store.isNearlyFull()) {
+    if (store.isNearlyFull() && findLevel2Search() == null) {
       store.markTrimmed(log.getPartition());
     }
     beginReplacement();

@@ -54,7 +54,10 @@ public interface LogStore {
    */
   void keepHistory(int partition, long toIndex, Runnable onDurable);
 
-  /** Raises the trim mark past the committed records, which are about to be deleted for space. */
+  /**
+   * Raises the trim mark past the committed records, which are about to be deleted for space. It
+   * needs feature level 3, and causes no sync of its own.
+   */
   void markTrimmed(int partition);
 
   HistoryBounds getHistoryBounds(int partition);

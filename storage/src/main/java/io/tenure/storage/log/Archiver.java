@@ -19,7 +19,7 @@ import java.util.function.Function;
 
 /**
  * Runs the archive's jobs one at a time and in rotation: archive a segment, write prepended
- * history, delete a file, verify a file, repair a file, drop damaged history, save the logs' marks.
+ * history, delete a file, verify a file, repair a file, drop damaged history, save kept indexes.
  * Used on the event loop.
  *
  * <p>A job creates its files, changes the {@link LogTable}, saves the manifest, and only then
@@ -51,12 +51,11 @@ final class Archiver {
           this::verifyNextFile,
           this::repairFile,
           this::dropDamagedHistory,
-          this::saveMarks);
+          this::saveKeptIndexes);
 
   private int nextJobIndex;
   private boolean busy;
   private boolean measuring;
-  private boolean manifestRequested;
   private int lastFileId;
   private int lastVerifiedFileId;
   private long scrubBudgetBytes;
@@ -80,7 +79,8 @@ final class Archiver {
       LogReader reader,
       Retention retention,
       HistoryBuffer history,
-      BlockRepairs repairs) {
+      BlockRepairs repairs,
+      KeepRequests keepRequests) {
     this.context = context;
     this.directory = recovery.directory;
     this.manifestFiles = recovery.manifestFiles;
@@ -92,7 +92,7 @@ final class Archiver {
     this.retention = retention;
     this.history = history;
     this.repairs = repairs;
-    this.keepRequests = new KeepRequests(journal, space);
+    this.keepRequests = keepRequests;
     this.worker = context.workers().createWorker("archive-write");
     if (!retention.getFilesById().isEmpty()) {
       lastFileId = retention.getFilesById().lastKey();
@@ -116,18 +116,6 @@ final class Archiver {
       measuring = true;
       measureFreeSpace(() -> measuring = false);
     }
-  }
-
-  /** Implements {@link io.tenure.core.store.LogStore#keepHistory}. */
-  void keepHistory(PartitionLog log, long toIndex, Runnable onDurable) {
-    keepRequests.addRequest(log, toIndex, onDurable);
-    startNextJob();
-  }
-
-  /** Saves a change of the {@link LogTable} that has no journal entry. */
-  void requestManifest() {
-    manifestRequested = true;
-    startNextJob();
   }
 
   void startNextJob() {
@@ -393,9 +381,9 @@ final class Archiver {
     return true;
   }
 
-  private boolean saveMarks() {
+  private boolean saveKeptIndexes() {
     List<Runnable> callbacks = keepRequests.applyReadyRequests();
-    if (callbacks.isEmpty() && (!manifestRequested || space.isFull())) {
+    if (callbacks.isEmpty()) {
       return false;
     }
     saveManifest(
@@ -499,7 +487,6 @@ final class Archiver {
    * after the snapshot's marker is.
    */
   private void saveManifest(Runnable onDurable) {
-    manifestRequested = false;
     long marker = context.loop().getRandom().nextLong();
     Manifest manifest =
         new Manifest(

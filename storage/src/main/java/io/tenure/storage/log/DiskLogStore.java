@@ -43,6 +43,7 @@ public final class DiskLogStore implements LogStore, Closeable {
   private final LogReader reader;
   private final Retention retention;
   private final HistoryBuffer history;
+  private final KeepRequests keepRequests;
   private final Archiver archiver;
   private final LostRecordFiles lostRecordFiles;
   private final List<RecoveredLog> recoveredLogs;
@@ -76,7 +77,10 @@ public final class DiskLogStore implements LogStore, Closeable {
     reader = new LogReader(context, recovery.directory, journal, repairs);
     retention = new Retention(context, table, space, damage, recovery.archiveFiles);
     history = new HistoryBuffer(context, table, retention);
-    archiver = new Archiver(context, recovery, space, journal, reader, retention, history, repairs);
+    keepRequests = new KeepRequests(journal, space);
+    archiver =
+        new Archiver(
+            context, recovery, space, journal, reader, retention, history, repairs, keepRequests);
     tick = context.loop().schedule(TICK_NANOS, this::onTick);
     segmentStartNanos = context.loop().getNanos();
     changedSinceTick = !table.getLogs().isEmpty();
@@ -184,14 +188,14 @@ public final class DiskLogStore implements LogStore, Closeable {
         partition,
         toIndex,
         log.commitIndex);
-    archiver.keepHistory(log, toIndex < getFirstIntactIndex(partition) ? 0 : toIndex, onDurable);
+    keepRequests.addRequest(log, toIndex < getFirstIntactIndex(partition) ? 0 : toIndex, onDurable);
+    archiver.startNextJob();
   }
 
   @Override
   public void markTrimmed(int partition) {
     PartitionLog log = table.getLog(partition);
-    log.raiseTrimIndex(log.commitIndex + 1);
-    archiver.requestManifest();
+    keepRequests.trimRecords(log, log.commitIndex);
   }
 
   @Override

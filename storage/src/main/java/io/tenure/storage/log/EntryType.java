@@ -16,5 +16,7 @@ enum EntryType {
   COUNTER,
   RESET_AND_TIME,
   /** Follows a {@code CLOCK_SAMPLE} that has age samples. It needs feature level 3. */
-  AGE_SAMPLES
+  AGE_SAMPLES,
+  /** Raises a trim mark. It needs feature level 3. */
+  TRIM
 }

@@ -114,7 +114,6 @@ final class HistoryBuffer {
         chunk.log.pendingHistory.subList(0, chunk.records.size()).clear();
         chunk.log.base = new LogPosition(0, chunk.records.getFirst().getPreviousIndex());
         chunk.log.lowerBase();
-        chunk.log.trimIndex = Math.min(chunk.log.trimIndex, chunk.log.getFirstIndex());
       }
     }
     flushingGapCallbacks.forEach(loop::execute);

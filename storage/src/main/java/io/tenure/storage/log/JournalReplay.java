@@ -102,6 +102,7 @@ final class JournalReplay {
         case RESET -> decodeLog(reader).reset(LogPosition.decode(reader), table.clock.elapsedNanos);
         case RESET_AND_TIME ->
             replayReset(decodeLog(reader), LogPosition.decode(reader), reader.readVarLong());
+        case TRIM -> decodeLog(reader).raiseTrimIndex(reader.readVarLong());
         case COMMIT -> decodeLog(reader).commitIndex = reader.readVarLong();
         case CLOCK_SAMPLE -> decodeLog(reader).clockSample = LogTable.decodeSample(reader);
         case AGE_SAMPLES -> LogTable.decodeAgeSamples(decodeLog(reader), reader);

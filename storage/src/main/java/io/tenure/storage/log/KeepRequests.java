@@ -37,6 +37,14 @@ final class KeepRequests {
     }
   }
 
+  /** Raises the trim mark past {@code toIndex}, durably before any later reset. */
+  void trimRecords(PartitionLog log, long toIndex) {
+    log.raiseTrimIndex(toIndex + 1);
+    journal.getBuffer().writeEnum(EntryType.TRIM);
+    journal.getBuffer().writeVarInt(log.partition);
+    journal.getBuffer().writeVarLong(toIndex + 1);
+  }
+
   /** Retention would delete those records as soon as they were archived. */
   void trimIfShortOfSpace() {
     if (space.getAvailableBytes() >= 0) {
@@ -45,7 +53,7 @@ final class KeepRequests {
     for (Request request : List.copyOf(requests)) {
       if (request.log.keptIndex == 0) {
         requests.remove(request);
-        request.log.raiseTrimIndex(request.toIndex + 1);
+        trimRecords(request.log, request.toIndex);
         journal.requestSync(request.onDurable);
       }
     }

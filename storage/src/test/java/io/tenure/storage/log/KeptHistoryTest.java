@@ -81,8 +81,22 @@ final class KeptHistoryTest {
 
     node.store.markTrimmed(0);
     awaitCall(done -> node.store.reset(0, LogPosition.ORIGIN, done));
-    node.runForSeconds(1);
     node.openStore();
+
+    assertThat(node.store.getHistoryBounds(0).trimIndex()).isEqualTo(6);
+  }
+
+  @Test
+  void storesTrimMarkBeforeSnapshotOnFullDisk() throws IOException {
+    node.settings.diskReserveBytes = 1 << 20;
+    node.openStore();
+    appendCommittedRecords(5);
+    node.machine.getDisk().setTotalBytes(node.machine.getDisk().getUsedBytes() + (1 << 20));
+    node.runForSeconds(2);
+
+    awaitCall(done -> node.store.keepHistory(0, 5, done));
+    node.openStore();
+    awaitCall(done -> node.store.reset(0, new LogPosition(0, 20), done));
 
     assertThat(node.store.getHistoryBounds(0).trimIndex()).isEqualTo(6);
   }
