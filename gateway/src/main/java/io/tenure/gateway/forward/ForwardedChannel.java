@@ -9,6 +9,7 @@ import io.tenure.protocol.feed.WatchOpen;
 import io.tenure.protocol.handshake.Refusal;
 import io.tenure.protocol.map.MapRequest;
 import io.tenure.protocol.request.ClockRange;
+import io.tenure.protocol.request.Credit;
 import io.tenure.protocol.request.NodeClock;
 import io.tenure.protocol.request.Request;
 import io.tenure.protocol.request.Response;
@@ -39,6 +40,12 @@ final class ForwardedChannel implements ConnectionHandler {
   /** The watches that are shared, or wait for the node to accept the channel. */
   private Map<Integer, WatchMember> watchesByStreamId = Map.of();
 
+  // The node's windows, and the limit on both that the client has been told of.
+  private int readWindowBytes = Credit.INITIAL_WINDOW_BYTES;
+  private int writeWindowBytes = Credit.INITIAL_WINDOW_BYTES;
+  private int maxWindowBytes = ChannelWindow.UNLIMITED;
+
+  private long lastRound;
   private boolean accepted;
   private boolean closed;
 
@@ -146,6 +153,8 @@ final class ForwardedChannel implements ConnectionHandler {
       refuseRequest(body, clock);
       return;
     }
+    lastRound = node.getChannelWindow().recordRequest(lastRound, body.getRemaining());
+    updateWindows();
     // For R21 the gateway is the caller. A node that forwards may freeze with the primary.
     Request.replaceClockRange(
         body,
@@ -153,6 +162,24 @@ final class ForwardedChannel implements ConnectionHandler {
             ? ClockRange.NONE
             : clock.createRange(forwarder.getLoop().getNanos()));
     forwarder.getRawFrame().send(upstream, FrameTypes.REQUEST, body);
+  }
+
+  private void updateWindows() {
+    int newMaxBytes = node.getChannelWindow().getWindowBytes();
+    if (newMaxBytes != maxWindowBytes) {
+      maxWindowBytes = newMaxBytes;
+      downstream.send(new Credit(/* forWrites= */ false, Math.min(readWindowBytes, newMaxBytes)));
+      downstream.send(new Credit(/* forWrites= */ true, Math.min(writeWindowBytes, newMaxBytes)));
+    }
+  }
+
+  private void forwardCredit(Credit credit) {
+    if (credit.forWrites()) {
+      writeWindowBytes = credit.windowBytes();
+    } else {
+      readWindowBytes = credit.windowBytes();
+    }
+    downstream.send(new Credit(credit.forWrites(), Math.min(credit.windowBytes(), maxWindowBytes)));
   }
 
   private void refuseDiscardedFrame(ByteReader prefix) {
@@ -215,12 +242,15 @@ final class ForwardedChannel implements ConnectionHandler {
     public void onFrame(int type, ByteReader body) {
       if (type == FrameTypes.REFUSAL) {
         session.handleRefusal(Refusal.decode(body), ErrorCode.NOT_AUTHENTICATED, downstream);
+      } else if (type == FrameTypes.CREDIT) {
+        forwardCredit(Credit.decode(body));
       } else if (type != FrameTypes.RELAY_HINT) {
         // Relays save packets, which the shared connection already does without their extra hops.
         forwardToClient(type, body);
       }
       if (type == FrameTypes.WELCOME && !accepted) {
         accepted = true;
+        updateWindows();
         List.copyOf(watchesByStreamId.values()).forEach(ForwardedChannel.this::startWatch);
       }
     }

@@ -41,6 +41,7 @@ final class NodeConnection implements ConnectionHandler {
   private final Address address;
   private final BitSet boundCredentials = new BitSet();
   private final GrowingTimeout silenceTimeout = new GrowingTimeout();
+  private final ChannelWindow channelWindow = new ChannelWindow();
   private @Nullable Connection connection;
   private @Nullable Multiplexer multiplexer;
   private @Nullable NodeClock clock;
@@ -85,6 +86,10 @@ final class NodeConnection implements ConnectionHandler {
     return clock;
   }
 
+  ChannelWindow getChannelWindow() {
+    return channelWindow;
+  }
+
   int getChannelCount() {
     return multiplexer == null ? 0 : multiplexer.getChannelCount();
   }
@@ -127,6 +132,7 @@ final class NodeConnection implements ConnectionHandler {
       if (nowNanos - probeNanos >= PROBE_INTERVAL_NANOS) {
         probePending = true;
         probeNanos = nowNanos;
+        channelWindow.startRound(nowNanos);
         connection.send(new ClockProbe(nowNanos, 0));
       }
     }
@@ -135,6 +141,9 @@ final class NodeConnection implements ConnectionHandler {
   void handleTick() {
     if (connection == null) {
       return;
+    }
+    if (probePending && clock != null) {
+      channelWindow.checkDelay(loop.getNanos());
     }
     idleTicks = getChannelCount() == 0 ? idleTicks + 1 : 0;
     if (probePending
@@ -161,6 +170,7 @@ final class NodeConnection implements ConnectionHandler {
     } else if (type == FrameTypes.CLOCK_PROBE && clock != null) {
       probePending = false;
       silenceTimeout.reset();
+      channelWindow.recordProbeAnswer(loop.getNanos());
       clock.addSample(ClockProbe.decode(body).nodeNanos(), probeNanos, loop.getNanos());
     } else {
       throw new MalformedDataException("frame type %d is not valid from a node".formatted(type));

@@ -52,6 +52,19 @@ final class Backlog {
         || bytesInFlight + call.windowBytes <= Math.min(creditBytes, delayWindow.getLimitBytes());
   }
 
+  /**
+   * Continues the window and the overload of the call's previous link or connection. An overload
+   * follows its partitions, and would otherwise hit the next primary with full windows.
+   */
+  void inheritLimits(Call call) {
+    if (call.lastWindowBytes < Credit.INITIAL_WINDOW_BYTES
+        && bytesInFlight < call.lastWindowBytes) {
+      delayWindow.lowerLimit(call.lastWindowBytes);
+    }
+    call.lastWindowBytes = Math.min(creditBytes, delayWindow.getLimitBytes());
+    call.overloadEndNanos = shedder.extendOverload(call.overloadEndNanos);
+  }
+
   void startWarmUp(long nowNanos) {
     shedder.startWarmUp(nowNanos);
   }

@@ -145,6 +145,12 @@ public final class Call {
   /** The value of {@link CallQueue#answeredBytes} at that time. */
   long queuedAnsweredBytes;
 
+  /** The window of the link to which the call was last dispatched. */
+  long lastWindowBytes = Long.MAX_VALUE;
+
+  /** The end of that link's overload, as far as it was known then. */
+  long overloadEndNanos;
+
   /** What was unanswered in its window after the last attempt. */
   long bytesInFlightAtSend;
 

@@ -36,6 +36,10 @@ final class DelayWindow {
     return limitBytes;
   }
 
+  void lowerLimit(long byteCount) {
+    limitBytes = Math.min(limitBytes, byteCount);
+  }
+
   /**
    * Accounts for the response to {@code call}.
    *

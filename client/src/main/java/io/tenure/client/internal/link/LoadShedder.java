@@ -21,7 +21,7 @@ final class LoadShedder {
   /** An overload ends this long after its last refusal. */
   private static final long OVERLOAD_LINGER_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-  /** How long a node may be slow after its start or a failover. */
+  /** How long a node may be slow after its start or a failover, and a call wait for that. */
   private static final long WARM_UP_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private static final long RATE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -35,7 +35,6 @@ final class LoadShedder {
 
   private long lastProgressNanos;
   private long lastDelayNanos;
-  private long backlogStartServiceNanos;
   private long warmUpEndNanos;
   private long overloadEndNanos;
 
@@ -54,10 +53,15 @@ final class LoadShedder {
     warmUpEndNanos = nowNanos + WARM_UP_NANOS;
   }
 
+  /** Lets an overload last until {@code endNanos} at least, and returns its end. */
+  long extendOverload(long endNanos) {
+    overloadEndNanos = Math.max(overloadEndNanos, endNanos);
+    return overloadEndNanos;
+  }
+
   void recordQueuedCall(Call call, boolean startsBacklog) {
     call.queuedServiceNanos = serviceNanos;
     if (startsBacklog) {
-      backlogStartServiceNanos = serviceNanos;
       initialCallCount = 0;
       initialExcessCallCount = Long.MAX_VALUE;
     }
@@ -128,7 +132,8 @@ final class LoadShedder {
     long answeredBytes =
         Math.max(oldest.windowBytes, queue.answeredBytes - oldest.queuedAnsweredBytes);
     long excessBytes = queue.getQueuedBytes();
-    if (isDisturbed((double) answeredBytes / (nowNanos - oldest.dispatchNanos), nowNanos)) {
+    if (nowNanos - oldest.startNanos < WARM_UP_NANOS
+        && isDisturbed((double) answeredBytes / (nowNanos - oldest.dispatchNanos), nowNanos)) {
       excessBytes -= Credit.INITIAL_WINDOW_BYTES;
     }
     if ((double) waitNanos * excessBytes <= (double) MAX_EXPECTED_WAIT_NANOS * answeredBytes) {
@@ -145,8 +150,7 @@ final class LoadShedder {
 
   /** Returns whether the node is probably slower than it will be soon. */
   private boolean isDisturbed(double bytesPerNano, long nowNanos) {
-    return serviceNanos - backlogStartServiceNanos < WARM_UP_NANOS
-        && (nowNanos < warmUpEndNanos || bytesPerNano < peakBytesPerNano / 2);
+    return nowNanos < warmUpEndNanos || bytesPerNano < peakBytesPerNano / 2;
   }
 
   private boolean hasWaitedForOutage(Call call, long nowNanos) {

@@ -167,6 +167,7 @@ public final class NodeLink extends Link {
     if (call.dispatchNanos != call.startNanos) {
       backlog.startWarmUp(nowNanos);
     }
+    backlog.inheritLimits(call);
     if (canSendCalls() && (call.canBypassBacklog() || (backlog.isEmpty() && hasRoom(call)))) {
       writeAttempt(call, nowNanos);
     } else {
