@@ -26,7 +26,7 @@ A fourth prototype let no late node evict. At four times the capacity it had no 
 | Who reads them? | The receiver's main loop. It polls before it runs a timer, and `RunningClock` omits its own lateness | Moving accepted sockets to a second thread: a late receiver judges late anyway |
 | When? | Only while the loop is late, and for 500 ms after | Always: 20 packets a second to each of 17 servers cost a virtual machine 180 µs each |
 | What is progress? | The loop uses CPU time, and completes a tick within 3 s | The tick alone: a blocked loop would be failed over after 3.5 s instead of 1.2 s |
-| Half-open connections | A keepalive every 5 s, which the receiver returns | Following the main connection: it is replaced most often under overload |
+| Half-open connections | A keepalive every 5 s, which the receiver returns. A busy node sends two a second, and stops its heartbeats after 3 s without one: a model tester found that a busy node which received nothing kept its primaries for 15 s | Following the main connection: it is replaced most often under overload |
 
 A heartbeat has no sequence and no lease, and the thread sees no replica, so it cannot confirm a read. With 1,000 busy nodes the leader gets 4,000 heartbeats a second, and each node those of its 16 peers.
 

@@ -30,6 +30,13 @@ public final class HeartbeatSender implements Heartbeats {
   private static final long RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long KEEPALIVE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  private static final long BUSY_KEEPALIVE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** A node that receives nothing is useless, so it stops its heartbeats and is suspected. */
+  private static final long ECHO_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  private static final long NEVER = Long.MAX_VALUE;
+
   /** A connection that has been silent for this long may be half open, and is replaced. */
   private static final long SILENCE_TIMEOUT_NANOS = 3 * KEEPALIVE_INTERVAL_NANOS;
 
@@ -93,7 +100,10 @@ public final class HeartbeatSender implements Heartbeats {
     private long lastEventNanos;
 
     private long nextHeartbeatNanos;
-    private long nextKeepaliveNanos;
+    private long lastKeepaliveNanos;
+
+    /** When the first keepalive since the last received frame times out. */
+    private long echoDeadlineNanos = NEVER;
 
     Link(Address address, Hello hello, long intervalNanos) {
       this.address = address;
@@ -126,12 +136,16 @@ public final class HeartbeatSender implements Heartbeats {
           >= (connection == null ? RECONNECT_DELAY_NANOS : SILENCE_TIMEOUT_NANOS)) {
         connect();
       } else if (established && connection != null) {
-        if (busy && nowNanos + INTERVAL_NANOS / 2 >= nextHeartbeatNanos) {
+        if (busy
+            && nowNanos < echoDeadlineNanos
+            && nowNanos + INTERVAL_NANOS / 2 >= nextHeartbeatNanos) {
           nextHeartbeatNanos = nowNanos + intervalNanos;
           connection.send(new ThreadHeartbeat(hello.sender(), /* busy= */ true));
         }
-        if (nowNanos >= nextKeepaliveNanos) {
-          nextKeepaliveNanos = nowNanos + KEEPALIVE_INTERVAL_NANOS;
+        if (nowNanos - lastKeepaliveNanos
+            >= (busy ? BUSY_KEEPALIVE_INTERVAL_NANOS : KEEPALIVE_INTERVAL_NANOS)) {
+          lastKeepaliveNanos = nowNanos;
+          echoDeadlineNanos = Math.min(echoDeadlineNanos, nowNanos + ECHO_TIMEOUT_NANOS);
           connection.send(new ThreadHeartbeat(hello.sender(), /* busy= */ false));
         }
       }
@@ -140,9 +154,10 @@ public final class HeartbeatSender implements Heartbeats {
     @Override
     public void onFrame(int type, ByteReader body) {
       lastEventNanos = thread.loop().getNanos();
+      echoDeadlineNanos = NEVER;
       if (type == FrameTypes.WELCOME) {
         established = (Welcome.decode(body).features() & WireSupport.THREAD_HEARTBEATS) != 0;
-        nextKeepaliveNanos = lastEventNanos;
+        lastKeepaliveNanos = lastEventNanos - KEEPALIVE_INTERVAL_NANOS;
       }
     }
 

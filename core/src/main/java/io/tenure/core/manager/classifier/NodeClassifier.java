@@ -23,7 +23,7 @@ import java.util.concurrent.TimeUnit;
  * in-sync sets. It has no I/O or clock: the same observations give the same decisions.
  *
  * <p>At most a <em>budget</em> of running nodes and slow links are out of sync at once. A member
- * that is silent or makes no progress needs no share of it. See docs/health.md.
+ * that is silent, is impaired or makes no progress needs no share of it. See docs/health.md.
  */
 public final class NodeClassifier {
   /** How long a busy node may hold up commits, or seem to be down. */
@@ -47,7 +47,6 @@ public final class NodeClassifier {
 
   /** Why a node or link should be out of sync, from the most urgent reason on. */
   private enum Reason {
-    IMPAIRED,
     STALL,
     SLOW_NODE,
     SLOW_LINK,
@@ -225,12 +224,10 @@ public final class NodeClassifier {
       for (int nodeId = 0; nodeId < nodes.size(); nodeId++) {
         Memory memory = memories.get(nodeId);
         Subject subject = new Subject(nodeId, nodeId);
-        if (!nodes.get(nodeId).hasFact(Fact.UP)) {
+        if (!nodes.get(nodeId).hasFact(Fact.UP) || causes.get(nodeId) == Cause.IMPAIRED) {
           continue;
         }
-        if (causes.get(nodeId) == Cause.IMPAIRED && memory.slowness.justifiesEviction()) {
-          reasons.put(subject, Reason.IMPAIRED);
-        } else if (stalledNodeIds.contains(nodeId) || nowNanos < memory.rejoinedNanos) {
+        if (stalledNodeIds.contains(nodeId) || nowNanos < memory.rejoinedNanos) {
           reasons.put(subject, Reason.STALL);
         } else if (memory.slowness.justifiesEviction()) {
           reasons.put(subject, Reason.SLOW_NODE);
@@ -258,7 +255,8 @@ public final class NodeClassifier {
 
     void recordVerdict(Stall stall) {
       Memory memory = memories.get(stall.nodeId);
-      if (stall.judgement == Judgement.EVICT_WITHIN_BUDGET) {
+      if (stall.judgement == Judgement.EVICT_WITHIN_BUDGET
+          && causes.get(stall.nodeId) != Cause.IMPAIRED) {
         if (!outOfSyncSubjects.contains(new Subject(stall.nodeId, stall.nodeId))) {
           return;
         }
@@ -297,18 +295,22 @@ public final class NodeClassifier {
     private List<NodeState> selectStates() {
       List<NodeState> states = new ArrayList<>();
       nodes.forEach(node -> states.add(node.hasFact(Fact.UP) ? NodeState.HEALTHY : NodeState.DOWN));
-      nodes.stream()
-          .filter(node -> node.hasFact(Fact.UP) && getCause(node) != Cause.NONE)
-          .sorted(
-              Comparator.<NodeObservation, Boolean>comparing(node -> !isOutOfSync(node))
-                  .thenComparing(this::getCause)
-                  .thenComparing(node -> !node.hasFact(Fact.SUPPRESSED)))
-          .limit(budget)
-          .forEach(
-              node ->
-                  states.set(
-                      node.member().nodeId(),
-                      isOutOfSync(node) ? NodeState.OUT_OF_SYNC : NodeState.NO_PRIMARIES));
+      List<NodeObservation> candidates =
+          nodes.stream()
+              .filter(node -> node.hasFact(Fact.UP) && getCause(node) != Cause.NONE)
+              .sorted(
+                  Comparator.<NodeObservation, Boolean>comparing(node -> !isOutOfSync(node))
+                      .thenComparing(this::getCause)
+                      .thenComparing(node -> !node.hasFact(Fact.SUPPRESSED)))
+              .toList();
+      int shareCount = 0;
+      for (NodeObservation node : candidates) {
+        if (getCause(node) == Cause.IMPAIRED || shareCount++ < budget) {
+          states.set(
+              node.member().nodeId(),
+              isOutOfSync(node) ? NodeState.OUT_OF_SYNC : NodeState.NO_PRIMARIES);
+        }
+      }
       return states;
     }
 
@@ -319,7 +321,8 @@ public final class NodeClassifier {
     /** A share for a stall alone lets only the reporter evict the node. */
     private boolean isOutOfSync(NodeObservation node) {
       int nodeId = node.member().nodeId();
-      return outOfSyncSubjects.contains(new Subject(nodeId, nodeId))
+      return (causes.get(nodeId) == Cause.IMPAIRED
+              || outOfSyncSubjects.contains(new Subject(nodeId, nodeId)))
           && (causes.get(nodeId) == Cause.FLAPPING
               || memories.get(nodeId).slowness.justifiesEviction());
     }
@@ -337,8 +340,7 @@ public final class NodeClassifier {
       }
       for (LinkMeasurement link : nodes.get(nodeId).measurements().getLinksList()) {
         int peerId = link.getPeer().getNodeId();
-        if (!outOfSyncSubjects.isEmpty()
-            && delays.findPeer(link) != null
+        if (delays.findPeer(link) != null
             && (states.get(peerId) == NodeState.OUT_OF_SYNC
                 || outOfSyncSubjects.contains(Subject.create(nodeId, peerId)))) {
           verdict.addSlowPeers(link.getPeer());

@@ -6,7 +6,7 @@ import java.util.concurrent.TimeUnit;
 
 /** Judges a report that one member holds up commits or reads. */
 final class StallRules {
-  /** Without any progress for this long, a member has failed, whatever the cause. */
+  /** Without any progress for this long, besides the tolerated delays, a member has failed. */
   private static final long MAX_STALL_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   /** A link is prompt if its round trip is shorter than a stall by this factor. */
@@ -24,28 +24,32 @@ final class StallRules {
 
   private final NodeDelays delays;
   private final long toleratedNanos;
+  private final long maxStallNanos;
 
   StallRules(NodeDelays delays, long toleratedNanos) {
     this.delays = delays;
     this.toleratedNanos = toleratedNanos;
+    this.maxStallNanos = MAX_STALL_NANOS + 2 * toleratedNanos;
   }
 
   Judgement judgeJournal(NodeObservation node) {
     long stallNanos = node.measurements().getJournalStallNanos();
-    if (stallNanos < 2 * toleratedNanos || isExcused(node.hasFact(Fact.BUSY), stallNanos)) {
+    boolean busy = node.hasFact(Fact.BUSY);
+    if (stallNanos < 2 * toleratedNanos || isExcused(busy, stallNanos)) {
       return Judgement.WAIT;
     }
-    return stallNanos >= MAX_STALL_NANOS ? Judgement.EVICT : Judgement.EVICT_WITHIN_BUDGET;
+    return !busy && stallNanos >= maxStallNanos ? Judgement.EVICT : Judgement.EVICT_WITHIN_BUDGET;
   }
 
   Judgement judgeLink(NodeObservation reporter, LinkMeasurement link, NodeObservation peer) {
     long stallNanos = link.getStallNanos();
-    if (stallNanos < toleratedNanos
-        || isExcused(link.getBusy() || peer.hasFact(Fact.BUSY), stallNanos)) {
+    boolean busy = link.getBusy() || peer.hasFact(Fact.BUSY);
+    if (stallNanos < toleratedNanos || isExcused(busy, stallNanos)) {
       return Judgement.WAIT;
     }
-    if (stallNanos >= MAX_STALL_NANOS) {
-      return Judgement.EVICT;
+    if (stallNanos >= maxStallNanos) {
+      // A busy node that its peer hears is not stuck, unless it reports itself as impaired.
+      return link.getBusy() ? Judgement.EVICT_WITHIN_BUDGET : Judgement.EVICT;
     }
     if (!isPeerAtFault(reporter, link, peer)) {
       return Judgement.WAIT;

@@ -77,7 +77,8 @@ final class HealthController {
       int nodeId, NodeSession session, HealthMeasurements measurements, long nowNanos) {
     session.measurements = measurements;
     session.measurementNanos = nowNanos;
-    history.recordUtilization(nodeId, measurements.getLoopUtilization(), nowNanos);
+    history.recordLoopLoad(
+        nodeId, measurements.getLoopUtilization(), measurements.getLoopDelayNanos(), nowNanos);
     stallReported |= hasStall(measurements);
     return stallReported;
   }

@@ -32,10 +32,13 @@ public final class NodeHistory {
   /** A machine's speed changes slowly, and each test of it costs the handover of its primaries. */
   private static final long SLOWNESS_HALF_LIFE_NANOS = TimeUnit.MINUTES.toNanos(30);
 
-  /** A node is loaded once its event loop has used this fraction of a CPU for the time below. */
+  /** An event loop that uses this fraction of a CPU is loaded. */
   private static final double LOADED_UTILIZATION = 0.6;
 
-  private static final long MIN_LOADED_NANOS = TimeUnit.SECONDS.toNanos(10);
+  /** So is one whose ticks are this late, because a shared CPU may give it less than it needs. */
+  private static final long LOADED_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+
+  private static final long MIN_LOADED_NANOS = TimeUnit.SECONDS.toNanos(4);
 
   private final ClusterState state;
   private final ManagerSettings settings;
@@ -48,7 +51,7 @@ public final class NodeHistory {
   /** The periods in which the current one was slow, which reduce its share of the primaries. */
   private final Penalty[] slownessPenalties = new Penalty[ClusterSettings.MAX_NODES];
 
-  /** For each node, from when it is loaded unless it reports a lower utilization. */
+  /** For each node, from when it is loaded unless it reports less load. */
   private final long[] loadedFromNanos = new long[ClusterSettings.MAX_NODES];
 
   /** For each node, until when it is as cold as the peers with which it has restarted (R7). */
@@ -124,9 +127,9 @@ public final class NodeHistory {
         HealthMeasurements.getDefaultInstance());
   }
 
-  /** Reports the fraction of a CPU that the node's event loop uses. */
-  public void recordUtilization(int nodeId, double utilization, long nowNanos) {
-    if (utilization < LOADED_UTILIZATION) {
+  /** Reports the fraction of a CPU that the node's event loop uses, and its mean lateness. */
+  public void recordLoopLoad(int nodeId, double utilization, long delayNanos, long nowNanos) {
+    if (utilization < LOADED_UTILIZATION && delayNanos < LOADED_DELAY_NANOS) {
       loadedFromNanos[nodeId] = nowNanos + MIN_LOADED_NANOS;
     }
   }

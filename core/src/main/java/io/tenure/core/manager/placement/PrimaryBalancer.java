@@ -30,8 +30,8 @@ final class PrimaryBalancer {
   /** A node has up to this fraction of the mean primary count in handover at a time. */
   private static final double MAX_PENDING_FRACTION = 0.02;
 
-  /** In a congested cluster, only a receiver below this fraction of the mean is worth a move. */
-  private static final double CONGESTED_WEIGHT_FRACTION = 0.7;
+  /** In a congested cluster, a move needs a donor with this multiple of the receiver's weight. */
+  private static final double CONGESTED_WEIGHT_RATIO = 1.5;
 
   private static final double OUTAGE_PENDING_FRACTION = 0.25;
 
@@ -222,7 +222,7 @@ final class PrimaryBalancer {
       int donorId = config.primary().nodeId();
       double receiverWeight = nodeWeights[targetId];
       return !moves.isReceiving(targetId)
-          && (!congested || receiverWeight < CONGESTED_WEIGHT_FRACTION * meanWeight)
+          && (!congested || nodeWeights[donorId] >= CONGESTED_WEIGHT_RATIO * receiverWeight)
           && (receiverWeight <= history.getWeightLimit(targetId, nowNanos) * meanWeight
               || history.acceptsAfterOutage(donorId, targetId, nowNanos))
           && isImbalance(

@@ -194,11 +194,32 @@ class NodeClassifierTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1,1", "10,2", "11,0"})
+  @CsvSource({"1,1", "10,10", "11,0"})
   void suppressesImpairedNodesUnlessMostAre(int impairedCount, int suppressedCount) {
     IntStream.range(0, impairedCount).forEach(id -> fixture.getFacts(id).add(Fact.IMPAIRED));
     fixture.runRound();
     assertThat(fixture.listNodes(NO_PRIMARIES)).hasSize(suppressedCount);
+  }
+
+  @Test
+  void leavesBudgetToOthersWhileNodesAreImpaired() {
+    IntStream.of(1, 2).forEach(id -> fixture.getFacts(id).add(Fact.IMPAIRED));
+    fixture.setDelay(3, 1200);
+    fixture.setStall(0, 4, 260, /* silent= */ false);
+    fixture.runFor(5000);
+    assertThat(fixture.listNodes(OUT_OF_SYNC)).containsExactly(1, 2, 3);
+    assertThat(fixture.listSlowIds(0)).containsExactly(1, 2, 3);
+    assertThat(fixture.listFailedIds(0)).containsExactly(4);
+  }
+
+  @Test
+  void evictsBusyNodesOnlyWithinBudget() {
+    for (int nodeId = 1; nodeId < 6; nodeId++) {
+      fixture.getLink(0, nodeId).setBusy(true);
+      fixture.setStall(0, nodeId, 9000, /* silent= */ false);
+    }
+    fixture.runRound();
+    assertThat(fixture.listFailedIds(0)).containsExactly(1, 2);
   }
 
   @Test

@@ -455,13 +455,19 @@ final class PlacementPlannerTest {
   }
 
   @Test
-  void movesNoPrimaryForHotPartitionsOfNodesThatAreNotLoaded() {
+  void movesPrimariesForHotPartitionsOnlyOnceTheirNodesAreLoaded() {
     PlannerFixture fixture = createFixture(4096, 40);
-    fixture.reportIdleLoops();
+    fixture.loopDelay = Duration.ofMillis(1);
     fixture.handoverCount = 0;
     Arrays.setAll(fixture.requestRates, partition -> 15 + 5000.0 / (partition + 1));
     fixture.runFor(Duration.ofSeconds(60));
     assertThat(fixture.handoverCount).isZero();
+
+    fixture.loopDelay = Duration.ofMillis(50);
+    fixture.congested = true;
+    fixture.runFor(Duration.ofSeconds(60));
+    int hotNodeId = fixture.state.getConfig(0).primary().nodeId();
+    assertThat(fixture.state.getPrimaryCount(hotNodeId)).isLessThan(10);
   }
 
   @Test

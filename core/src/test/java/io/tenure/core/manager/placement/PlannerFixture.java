@@ -49,6 +49,10 @@ final class PlannerFixture {
   /** What each node reports of the history, for all of its partitions. */
   IntFunction<HistoryState> historyStates = _ -> HistoryState.COMPLETE;
 
+  /** The mean lateness of every event loop, each of which uses 30% of a CPU. */
+  Duration loopDelay = Duration.ofMillis(50);
+
+  boolean congested;
   int copyCount;
   int handoverCount;
 
@@ -58,7 +62,6 @@ final class PlannerFixture {
   private NodeHistory history;
   private PlacementPlanner planner;
   private long nowNanos;
-  private boolean loopsAreIdle;
 
   PlannerFixture(ClusterSettings clusterSettings, int nodesPerHost, int zoneCount) {
     this.nodesPerHost = nodesPerHost;
@@ -93,11 +96,6 @@ final class PlannerFixture {
 
   void setLiveness(int nodeId, Liveness liveness) {
     observeChange(cluster.setLiveness(nodeId, liveness));
-  }
-
-  /** Lets the nodes report an idle event loop in every round. Otherwise they count as loaded. */
-  void reportIdleLoops() {
-    loopsAreIdle = true;
   }
 
   void reportSlowness(int nodeId) {
@@ -174,6 +172,9 @@ final class PlannerFixture {
   }
 
   private ClusterCondition assessCondition() {
+    if (congested) {
+      return new ClusterCondition(Duration.ofSeconds(1).toNanos(), false, false, false);
+    }
     return new NodeClassifier()
         .classifyNodes(
             IntStream.range(0, state.getNodeCount())
@@ -185,8 +186,8 @@ final class PlannerFixture {
 
   private void runRound() {
     nowNanos += ROUND_INTERVAL.toNanos();
-    for (int nodeId = 0; loopsAreIdle && nodeId < state.getNodeCount(); nodeId++) {
-      history.recordUtilization(nodeId, 0.3, nowNanos);
+    for (int nodeId = 0; nodeId < state.getNodeCount(); nodeId++) {
+      history.recordLoopLoad(nodeId, 0.3, loopDelay.toNanos(), nowNanos);
     }
     observeChange(cluster.applyChanges(planner.planChanges(assessCondition(), nowNanos)));
     List<Change> proposals = new ArrayList<>();

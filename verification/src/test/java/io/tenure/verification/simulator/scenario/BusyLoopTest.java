@@ -69,6 +69,20 @@ class BusyLoopTest {
   }
 
   @Test
+  void replacesBusyPrimaryThatReceivesNothing() {
+    cluster
+        .getServers()
+        .forEach(peer -> cluster.getNetwork().blockLink(peer.getMachine(), primary.getMachine()));
+    for (int count = 0; count < 40; count++) {
+      primary.getProcess().setLoopStall(LoopStall.COMPUTING);
+      cluster.runFor(ofMillis(190));
+      primary.getProcess().setLoopStall(LoopStall.NONE);
+      cluster.runFor(ofMillis(10));
+    }
+    assertThat(cluster.getPrimary(0)).isNotEqualTo(primary);
+  }
+
+  @Test
   void confirmsNoReadByHeartbeats() {
     secondary.getProcess().setLoopStall(LoopStall.COMPUTING);
     CompletableFuture<?> read = client.getAsync("key");
