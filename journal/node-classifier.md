@@ -54,3 +54,25 @@ A round of the classifier takes 0.5 ms for 150 nodes with 16 peers each, and 2.2
 One mistake: nodes got the tolerated delay rounded down, while the classifier compared with the exact one. It then refused the first report of a stall, which added 50 ms. Both now use the rounded value.
 
 With real processes of 0.2.0, once as the manager and once as two of three nodes, each node was paused in turn. The longest put took 0.51 to 0.73 s, on a busy machine.
+
+## Forty cold nodes
+
+```sh
+bench/recovery destroy --nodes 40 --partitions 4096 --server-cores 25 --scale 0.27 --warmup 70 --duration 15 --bench='--data-scale 0.002'
+```
+
+Alternating runs on an otherwise idle virtual machine of 32 cores, before the changes to thread priorities and admission. In the first pair the host withheld much CPU time, most of it from 81454e76.
+
+| Three runs | Evictions | Handovers | Failed calls, of 8 million | Leases lost | p99 in the last 5 s, ms |
+| --- | --- | --- | --- | --- | --- |
+| 81454e76 | 3,062; 1,848; 752 | 2,136; 1,148; 827 | 2,961,213; 300,233; 0 | 650; 0; 0 | Failing; 74; 122 |
+| 01ea10b6 | 0; 0; 0 | 0; 0; 3 | 820,239; 479,454; 404,856 | 4; 0; 0 | 2,605; 2,507; 2,343 |
+
+**The evictions ended, but the cluster did worse in the two quiet pairs.** My guess is that the handovers had a reason after all: they relieve the nodes of the hottest partitions.
+I had allowed them only at a loop utilization of 60%, which a loop on a shared CPU need not reach, and in a congested cluster only to nearly empty nodes.
+Now a loop that is 3 ms late is loaded too, and congestion allows a move between nodes that differ by half. That change has a unit test, and this case was not run again.
+
+## The budget and impaired nodes
+
+An impaired node at first took the budget before all others. A model tester hung one disk of five nodes, and slowed another to 1.2 s per sync: that one was never evicted.
+An impaired node makes no progress, so it now needs no share. Conversely, a busy node that held up commits for 4 s was evicted beyond the budget, which a saturated cluster could do to every node. It now needs one.
