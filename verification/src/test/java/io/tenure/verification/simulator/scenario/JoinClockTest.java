@@ -79,6 +79,28 @@ class JoinClockTest extends ScriptedPartition {
 
   @Test
   void admitsDistantLearnerUnderSteadyWrites() {
+    assertDistantLearnerJoins();
+  }
+
+  @Test
+  void admitsDistantLearnerUnderSteadyWritesOnRecordAges() {
+    cluster.getSpec().nodeSettings.recordAges = true;
+    cluster.runUntil(() -> nodeC.findLogWithAges(0) != null);
+
+    assertDistantLearnerJoins();
+  }
+
+  @Test
+  void statesTimeLeftWithoutToleratedLead() {
+    Operation renewal = new Operation.RenewLease(acquireLock().leaseId());
+
+    Result result = cluster.awaitResult(OperationClient.of(client).submitOperation(renewal, null));
+
+    assertThat(((Result.LeaseGranted) result).remainingMillis())
+        .isBetween(PERIOD.toMillis() - 20, PERIOD.toMillis() - 10);
+  }
+
+  private void assertDistantLearnerJoins() {
     commitWrite();
     cluster.getNetwork().setExtraDelay(nodeA.getMachine(), nodeC.getMachine(), ofMillis(75));
     cluster.getNetwork().setExtraDelay(nodeC.getMachine(), nodeA.getMachine(), ofMillis(75));
@@ -101,16 +123,6 @@ class JoinClockTest extends ScriptedPartition {
           .as("members at a put every %d us", intervalMicros)
           .hasSize(3);
     }
-  }
-
-  @Test
-  void statesTimeLeftWithoutToleratedLead() {
-    Operation renewal = new Operation.RenewLease(acquireLock().leaseId());
-
-    Result result = cluster.awaitResult(OperationClient.of(client).submitOperation(renewal, null));
-
-    assertThat(((Result.LeaseGranted) result).remainingMillis())
-        .isBetween(PERIOD.toMillis() - 20, PERIOD.toMillis() - 10);
   }
 
   private Lock acquireLock() {
