@@ -62,7 +62,7 @@ All on a busy 32-core machine, so none of these is a timing.
 | The four scripts of the bugs, on real processes | Pass. The first reached its trigger only once it drained the unmounted node; 0.2.0 then lost the history |
 | 15 scripts of earlier history bugs | Pass |
 | A cluster of 0.2.0 with trims: upgraded, one node back and forth, finalized, and a gap read by both releases' clients | Both get `UNAVAILABLE` in the gap, and `CURSOR_EXPIRED` after the declaration |
-| 2,048 partitions on three nodes, `retention_bytes=8MiB`, 600 writes/s, one node rebuilt | Six starts from `earliest` succeed. The floor records are about 35 a second on each primary's node |
+| 2,048 partitions on three nodes, `retention_bytes=8MiB`, about 500 writes/s, one node rebuilt | Six starts from `earliest` succeed. The floor records are 30 to 45 a second from each node, or a sixth of all records at this low rate |
 | 700 seeds with denser disk faults, snapshots after 4 KiB of log, and 285 upgrades in mid-run | No failure. 47 declarations, 616 snapshots that kept history |
 
 Ordinary seeds rarely produced a gap (1 of 400), because a small log is replayed whole. The fault `last_history_copy` was added for that.

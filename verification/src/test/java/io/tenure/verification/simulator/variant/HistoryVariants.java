@@ -88,6 +88,13 @@ final class HistoryVariants {
                 "storage.log.LogTable",
                 "log.trimIndex = Math.max(log.trimIndex, marks.trimIndex());",
                 ""),
+        new BrokenVariant(
+                "Trim before a reset is not durable",
+                "storage.log.KeptHistoryTest.storesTrimMarkBeforeSnapshotOnFullDisk")
+            .replaceSource(
+                "storage.log.JournalReplay",
+                "raiseTrimIndex(reader.readVarLong())",
+                "raiseTrimIndex(0 * reader.readVarLong())"),
         new BrokenVariant("One trim mark raises the floor", FLOOR + "keepsFloorAfterTrimOfOneNode")
             .replaceSource("core.history.FloorRules", ".skip(1)", ""),
         new BrokenVariant("Floor passes a member's log", FLOOR + "keepsFloorWhileMemberHasHistory")
