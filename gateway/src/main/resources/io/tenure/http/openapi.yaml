@@ -280,7 +280,7 @@ paths:
   /v1/lock-set-cancellations:
     post:
       operationId: cancelLockSet
-      summary: Release the locks of an acquisition whose outcome is unknown. It is safe to repeat.
+      summary: Release the locks, and end the wait, of an acquisition whose outcome is unknown. It is safe to repeat.
       requestBody:
         required: true
         content:

@@ -218,6 +218,18 @@ class HttpOutageTest {
     assertThat(poll.channelClosure()).succeedsWithin(Duration.ofSeconds(9));
   }
 
+  @Test
+  void endsThePollOfAClaimWithoutIdempotencyKeyAtTheDisconnection() throws Exception {
+    Socket caller =
+        sendRequest("POST /v1/claims", "", "{\"prefix\": \"{jobs}/\", \"wait_ms\": 600000}");
+    Operation.ClaimNext poll = (Operation.ClaimNext) node.takeAttempt().request().operation();
+    caller.close();
+    assertThat(node.takeAttempt().request().operation())
+        .isInstanceOfSatisfying(
+            Operation.CancelWait.class,
+            cancel -> assertThat(cancel.secret()).isEqualTo(poll.secret()));
+  }
+
   /** After a restart of all replicas, the primary states no time left for a repeated claim. */
   @Test
   void namesTheLeaseOfAClaimThatIsNotRepeated() throws Exception {

@@ -20,15 +20,22 @@ public final class LockSets {
   /**
    * Blocks for a set. Once {@code interruption} completes, the locks so far are released and its
    * value is thrown.
+   *
+   * @param cancellable whether another server may end the leases by their secret, in which case the
+   *     acquisition must not start again
    */
   public static LockSet acquireAll(
       TenureClient client,
       Map<String, LockMode> modesByName,
       LockOptions options,
+      boolean cancellable,
       CompletableFuture<? extends TenureException> interruption) {
     ClientEngine engine = Clients.getEngine(client);
     LockSetAcquisition acquisition =
         new LockSetAcquisition(engine, client.getPartitionCount(), modesByName, options);
+    if (cancellable) {
+      acquisition.disableRestarts();
+    }
     CompletableFuture<LockSet> result =
         Clients.getInvoker(client).submitTask(0, acquisition.getFuture(), acquisition::start);
     var unused = interruption.thenAcceptAsync(acquisition::interruptAcquisition, engine.getLoop());

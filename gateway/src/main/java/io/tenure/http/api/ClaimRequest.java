@@ -10,6 +10,7 @@ import io.tenure.http.server.Json;
 import io.tenure.http.server.Parameters;
 import io.tenure.protocol.Keys;
 import io.tenure.protocol.Limits;
+import io.tenure.protocol.Slots;
 import io.tenure.protocol.request.IdempotencyKey;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
@@ -61,12 +62,15 @@ final class ClaimRequest {
       Operation.ClaimNext poll = claim.createPoll(claim.waitMillis() - elapsedMillis);
       CompletableFuture<Result> pendingResult =
           client.submitOperation(poll, key).thenApply(this::reserveValue);
-      if (key != null) {
-        // Its grant could not be released, so a caller that has left must stop waiting at once.
-        CompletableFuture.anyOf(pendingResult, exchange.getDisconnection()).join();
-        if (!pendingResult.isDone()) {
+      CompletableFuture.anyOf(pendingResult, exchange.getDisconnection()).join();
+      if (!pendingResult.isDone()) {
+        // The poll of a caller that has left must not take a job, and use one of its attempts.
+        if (key != null) {
+          // Its grant could not be released, so closing the client's connection loses nothing.
           throw new ApiException(ApiError.OUTCOME_UNKNOWN, "the caller disconnected");
         }
+        int partition = Slots.getPartition(claim.prefix(), client.getPartitionCount());
+        var _ = client.submitOperation(poll.createCancellation(partition), null);
       }
       Result result = pendingResult.join();
       if (pollIndex > 0

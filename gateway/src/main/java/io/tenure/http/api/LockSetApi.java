@@ -76,7 +76,9 @@ public final class LockSetApi {
       exchange.beginLongRequest();
     }
     TenureClient client = clients.getClient(exchange);
-    LockSet locks = acquireUntilInterrupted(exchange, client, modesByName, options);
+    LockSet locks =
+        acquireUntilInterrupted(
+            exchange, client, modesByName, options, body.hasField(UNIQUE_SECRET));
     if (!exchange.checkConnected().join()) {
       locks.close();
     }
@@ -95,7 +97,8 @@ public final class LockSetApi {
       Exchange exchange,
       TenureClient client,
       Map<String, LockMode> modesByName,
-      LockOptions options) {
+      LockOptions options,
+      boolean cancellable) {
     CompletableFuture<Boolean> finished = new CompletableFuture<>();
     try {
       // anyOf removes its callbacks from the longer-lived futures once one of the three completes.
@@ -103,6 +106,7 @@ public final class LockSetApi {
           client,
           modesByName,
           options,
+          cancellable,
           CompletableFuture.anyOf(finished, exchange.getDisconnection(), exchange.getStopRequest())
               .thenApply(
                   _ ->
@@ -138,7 +142,7 @@ public final class LockSetApi {
             .map(leaseId -> new Operation.RevokeLease(leaseId, /* byHolder= */ true, secret)));
   }
 
-  /** Releases the grants of an acquisition whose response was lost. */
+  /** Ends the grants and the wait of an acquisition whose response was lost. */
   private void cancelAcquisition(Exchange exchange) {
     Parameters body = exchange.parseBody("locks", UNIQUE_SECRET);
     ReleaseSecret secret = ReleaseSecret.fromText(getUniqueSecret(body));

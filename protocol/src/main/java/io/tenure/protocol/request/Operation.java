@@ -431,6 +431,16 @@ public sealed interface Operation
           prefix, periodMillis, holder, Math.max(0, pollMillis), secret, deadLetter);
     }
 
+    /** Returns the operation that ends this poll early, so that it uses no attempt of a job. */
+    public CancelWait createCancellation(int partition) {
+      return new CancelWait(
+          prefix,
+          LeaseIds.createUnusedId(partition),
+          /* keepGrant= */ true,
+          /* claimId= */ 0,
+          secret);
+    }
+
     public Mutation.Acquire createAcquire(byte[] key) {
       return new Mutation.Acquire(
           key, LeaseIds.NONE, periodMillis, holder, /* queue= */ false, secret);
@@ -551,7 +561,9 @@ public sealed interface Operation
    * it. Gets {@link Result.Written}, also if neither applies.
    *
    * @param leaseId or {@link io.tenure.protocol.LeaseIds#createUnusedId}, if no reply has told it.
-   *     That names the grant with {@code secret} among the locks that start with {@code name}
+   *     That names the grant with {@code secret} among the locks that start with {@code name}, or
+   *     else the waiter of {@code name} with it. With {@code keepGrant}, it instead ends the polls
+   *     of {@link ClaimNext} with that prefix and secret
    * @param keepGrant whether a lease that holds the lock keeps it, and gets {@link
    *     Result.LockGranted}
    * @param claimId as in {@link AwaitGrant}; that of a grant without a wait is its token

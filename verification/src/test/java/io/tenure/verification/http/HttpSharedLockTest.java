@@ -1,10 +1,12 @@
 package io.tenure.verification.http;
 
+import static io.tenure.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -97,6 +99,29 @@ class HttpSharedLockTest {
         .containsExactly(
             kept.at("/locks/0").findValuesAsText("lease"),
             kept.at("/locks/1").findValuesAsText("lease"));
+  }
+
+  @Test
+  void cancelsAnAcquisitionThatWaits() throws Exception {
+    node.expectSuccess("POST", "/v1/locks/%7Bwait%7Db", "{'ttl_ms': 600000}");
+    String fields =
+        "'locks': [{'lock': '{wait}a'}, {'lock': '{wait}b'}], 'unique_secret': 'wait-0123456789ab'";
+    FutureTask<JsonNode> acquisition =
+        new FutureTask<>(
+            () ->
+                node.expectError(
+                    504,
+                    "outcome_unknown",
+                    "POST",
+                    "/v1/lock-sets",
+                    "{%s, 'ttl_ms': 600000, 'wait_ms': 600000}".formatted(fields)));
+    Thread.ofVirtual().start(acquisition);
+    waitUntil(() -> otherNode.getJson("/v1/locks/%7Bwait%7Db").get("waiters").asInt() == 1);
+
+    otherNode.expectSuccess("POST", "/v1/lock-set-cancellations", "{%s}".formatted(fields));
+    assertThat(otherNode.getJson("/v1/locks?prefix=%7Bwait%7D").findValuesAsText("waiters"))
+        .containsExactly("0");
+    acquisition.get();
   }
 
   @ParameterizedTest

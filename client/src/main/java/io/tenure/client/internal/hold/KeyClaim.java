@@ -12,6 +12,7 @@ import io.tenure.client.internal.call.ClientEngine;
 import io.tenure.client.internal.call.Results;
 import io.tenure.client.internal.link.Call;
 import io.tenure.client.internal.support.Errors;
+import io.tenure.client.internal.support.Futures;
 import io.tenure.client.internal.support.Operations;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.Keys;
@@ -40,6 +41,7 @@ public final class KeyClaim {
   private final int partition;
   private final CompletableFuture<Optional<ClaimedKey>> future = new CompletableFuture<>();
   private long startNanos;
+  private Operation.@Nullable ClaimNext pendingPoll;
 
   /** Validates the arguments, on any thread. */
   public KeyClaim(
@@ -86,7 +88,24 @@ public final class KeyClaim {
             future.completeExceptionally(
                 new OutcomeUnknownException(
                     "the client was closed during a claim under " + Keys.formatKey(prefix))));
+    Futures.addCallbacks(
+        future, unused -> {}, failure -> engine.getLoop().execute(this::cancelPoll));
     sendPoll();
+  }
+
+  /** Otherwise the poll would take the next job, and use one of its attempts. */
+  private void cancelPoll() {
+    if (pendingPoll != null && pendingPoll.isLongPoll() && !engine.isClosing()) {
+      Call call =
+          new Call(
+              partition,
+              pendingPoll.createCancellation(partition),
+              Call.Priority.URGENT,
+              engine.getCallTimeoutNanos(),
+              (result, firstSendNanos) -> {});
+      call.ordered = false;
+      engine.startCall(call);
+    }
   }
 
   private Operation.ClaimNext createOperation(ReleaseSecret secret) {
@@ -124,10 +143,12 @@ public final class KeyClaim {
             (result, firstSendNanos) -> handleResult(poll, result, firstSendNanos));
     // Only the reply names the lock, which is then released.
     call.timeoutListener = result -> future.completeExceptionally(Errors.toException(result));
+    pendingPoll = poll;
     engine.startCall(call);
   }
 
   private void handleResult(Operation.ClaimNext poll, Result result, long firstSendNanos) {
+    pendingPoll = null;
     if (result.hasCode(ErrorCode.OUTCOME_UNKNOWN) || result.hasCode(ErrorCode.STALE_TOKEN)) {
       LeaseRenewer.releaseUnknownGrant(
           engine, partition, prefix, options.getLeaseOptions(), poll.secret());

@@ -54,6 +54,7 @@ public final class LockSetAcquisition {
   private long startNanos;
   private @Nullable Attempt attempt;
   private @Nullable Throwable interruption;
+  private boolean restartAllowed = true;
 
   /** Validates the arguments, on any thread. */
   public LockSetAcquisition(
@@ -82,6 +83,11 @@ public final class LockSetAcquisition {
   /** Returns the result. Completing it exceptionally, from any thread, ends the acquisition. */
   public CompletableFuture<LockSet> getFuture() {
     return future;
+  }
+
+  /** Makes the loss of a lease fail the acquisition. Call it before {@link #start}. */
+  public void disableRestarts() {
+    restartAllowed = false;
   }
 
   public void start() {
@@ -326,7 +332,7 @@ public final class LockSetAcquisition {
     }
 
     private void restartOrFail(Throwable failure) {
-      if (getRemainingWait().isZero() || engine.isClosing()) {
+      if (!restartAllowed || getRemainingWait().isZero() || engine.isClosing()) {
         failAcquisition(failure);
       } else {
         endAttempt(LockSetAcquisition.this::startAttempt);

@@ -167,6 +167,12 @@ public sealed class LeaseIndex permits LeaseTable {
     return waiters == null ? null : waiters.firstEntry().getValue();
   }
 
+  /** Returns a view of the lock's waiters in queue order. */
+  public Collection<Claim> getWaiters(byte[] name) {
+    NavigableMap<Long, Claim> waiters = findWaiters(name);
+    return waiters == null ? List.of() : waiters.values();
+  }
+
   public int getWaiterCount(byte[] name) {
     NavigableMap<Long, Claim> waiters = findWaiters(name);
     return waiters == null ? 0 : waiters.size();

@@ -21,6 +21,7 @@ import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -113,6 +114,17 @@ final class ClaimQueue {
                   })));
     }
     scheduleTurn();
+  }
+
+  /** Answers the calls that match {@code filter} without a key. */
+  void endCalls(Predicate<ClientCall> filter) {
+    calls.keySet().stream().filter(filter).toList().forEach(this::endCall);
+  }
+
+  private void endCall(ClientCall call) {
+    if (evaluator.admitCall(removeCall(call))) {
+      evaluator.claimNothing(call);
+    }
   }
 
   /** Reports that {@code key} may have become claimable. */
@@ -211,10 +223,7 @@ final class ClaimQueue {
         readCandidates(unreadKey);
         return;
       } else if (!dueCalls.isEmpty()) {
-        ClientCall call = removeCall(dueCalls.getFirst());
-        if (evaluator.admitCall(call)) {
-          evaluator.claimNothing(call);
-        }
+        endCall(dueCalls.getFirst());
       } else {
         break;
       }

@@ -54,6 +54,19 @@ final class ClaimQueues {
     queue.addCall(call, Math.min(claim.waitMillis(), Math.max(0, remainingMillis / 2)));
   }
 
+  /** Ends the polls of {@code principal} that {@code cancel} names, without a key. */
+  void endPolls(Operation.CancelWait cancel, String principal) {
+    ClaimQueue queue = queuesByPrefix.get(new Key(cancel.name()));
+    if (queue != null) {
+      queue.endCalls(
+          call ->
+              call.getRequest().operation() instanceof Operation.ClaimNext claim
+                  && claim.isLongPoll()
+                  && claim.secret().equals(cancel.secret())
+                  && call.getPrincipal().equals(principal));
+    }
+  }
+
   /** Reports an effect of an appended record. */
   void onEffect(Effect effect) {
     if (queuesByPrefix.isEmpty()) {

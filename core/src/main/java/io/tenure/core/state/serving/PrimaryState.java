@@ -10,6 +10,7 @@ import io.tenure.core.state.rows.KeyAccess;
 import io.tenure.core.state.rows.LoadQueue;
 import io.tenure.core.state.rows.Row;
 import io.tenure.protocol.ErrorCode;
+import io.tenure.protocol.LeaseIds;
 import io.tenure.protocol.log.Effect;
 import io.tenure.protocol.log.EffectKind;
 import io.tenure.protocol.request.Mutation;
@@ -171,6 +172,11 @@ public final class PrimaryState {
     switch (call.getRequest().operation()) {
       case Operation.Transaction transaction when !transaction.isWrite() ->
           evaluateRead(call, transaction, readKeys, fenceRefusal);
+      case Operation.CancelWait cancel
+          when cancel.keepGrant() && LeaseIds.isUnusedId(cancel.leaseId()) -> {
+        claimQueues.endPolls(cancel, call.getPrincipal());
+        evaluateWrite(call, readKeys, fenceRefusal);
+      }
       case Mutation _,
           Operation.Transaction _,
           Operation.GrantLease _,

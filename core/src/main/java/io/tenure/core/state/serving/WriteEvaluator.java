@@ -275,9 +275,10 @@ final class WriteEvaluator {
   }
 
   private Result cancelWait(Operation.CancelWait cancel, String principal) {
+    boolean bySecret = LeaseIds.isUnusedId(cancel.leaseId()) && !cancel.keepGrant();
     Claim claim =
-        LeaseIds.isUnusedId(cancel.leaseId()) && !cancel.keepGrant()
-            ? findGrantBySecret(cancel.name(), cancel.secret())
+        bySecret
+            ? findClaimBySecret(cancel.name(), cancel.secret())
             : state.leases.findClaim(cancel.name(), cancel.leaseId(), cancel.claimId());
     if (claim == null) {
       return UNCHANGED;
@@ -286,27 +287,38 @@ final class WriteEvaluator {
     if (refusal != null) {
       return refusal;
     }
+    if (bySecret && !claim.lease.endsWithLocks) {
+      // A lock set has waited under this lease. While it lasts, the set would count as complete.
+      lifecycle.endLease(claim.lease, false);
+      return createWritten(0, false);
+    }
     if (cancel.keepGrant() && claim.granted) {
       return new Result.LockGranted(lifecycle.ensureNewToken(claim), cancel.leaseId(), 0);
     }
     return createWritten(0, /* revoked= */ !releaseClaim(claim, cancel.secret()));
   }
 
-  private @Nullable Claim findGrantBySecret(byte[] prefix, ReleaseSecret secret) {
+  /** Also expires the due leases that the end of the returned claim's lease can observe. */
+  private @Nullable Claim findClaimBySecret(byte[] prefix, ReleaseSecret secret) {
     long secretHash = secret.computeHash(sha256);
-    Claim grant =
+    if (secretHash == ReleaseSecret.NO_HASH) {
+      return null;
+    }
+    Predicate<Claim> hasSecret = candidate -> candidate.lease.secretHash == secretHash;
+    Claim claim =
         state.leases.getLockNamesFrom(prefix).stream()
             .takeWhile(name -> Keys.hasPrefix(name, 0, name.length, prefix))
             .flatMap(name -> state.leases.getGrants(name).stream())
-            .limit(secretHash == ReleaseSecret.NO_HASH ? 0 : MAX_SEARCHED_GRANTS)
-            .filter(candidate -> candidate.lease.secretHash == secretHash)
+            .limit(MAX_SEARCHED_GRANTS)
+            .filter(hasSecret)
             .findFirst()
+            .or(() -> state.leases.getWaiters(prefix).stream().filter(hasSecret).findFirst())
             .orElse(null);
-    if (grant == null) {
+    if (claim == null) {
       return null;
     }
-    lifecycle.expireLocks(List.of(grant.name));
-    return state.leases.findClaim(grant.name, grant.lease.id);
+    lifecycle.expireLocks(claim.lease.listClaims().stream().map(other -> other.name).toList());
+    return state.leases.findClaim(claim.name, claim.lease.id);
   }
 
   private Result createWritten(int deletedCount, boolean revoked) {

@@ -2,13 +2,16 @@ package io.tenure.verification.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.client.ClaimedKey;
+import io.tenure.client.DeadLetterPolicy;
 import io.tenure.client.LockOptions;
 import io.tenure.client.TenureClient;
 import io.tenure.verification.simulator.SimulatedCluster;
 import java.time.Duration;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** A claim's wait is independent of the call timeout. */
+/** A claim's wait is independent of the call timeout, and ends with its cancellation. */
 class WaitingClaimTest {
   @Test
   void returnsNothingFromAnEmptyQueueWithAShortCallTimeout() {
@@ -21,5 +24,26 @@ class WaitingClaimTest {
                 .getConnection());
     LockOptions options = LockOptions.defaults().waitUpTo(Duration.ofSeconds(4));
     assertThat(cluster.awaitResult(client.claimNextAsync("{jobs}/", options))).isEmpty();
+  }
+
+  @Test
+  void usesNoAttemptForACancelledWait() {
+    SimulatedCluster cluster = SimulatedCluster.startCluster(1);
+    TenureClient client = cluster.connectClient().getApi();
+    cluster.awaitResult(client.putAsync("{jobs}/other", "value"));
+    LockOptions options = LockOptions.defaults().waitUpTo(Duration.ofSeconds(4));
+    DeadLetterPolicy deadLetter = new DeadLetterPolicy(2, "{jobs}/dead/");
+    var claims =
+        Stream.generate(() -> client.claimNextAsync("{jobs}/queue/", options, deadLetter))
+            .limit(3)
+            .toList();
+    cluster.runFor(Duration.ofMillis(100));
+    claims.forEach(claim -> claim.cancel(false));
+    cluster.runFor(Duration.ofMillis(100));
+
+    cluster.awaitResult(client.putAsync("{jobs}/queue/1", "value"));
+    assertThat(cluster.awaitResult(client.claimNextAsync("{jobs}/queue/", options, deadLetter)))
+        .map(ClaimedKey::attempt)
+        .contains(1L);
   }
 }
