@@ -74,3 +74,6 @@ It now takes a job to be gone once a record with a time at or after its deadline
 Seed 15575668 ended one token twice. The forced recovery had chosen a deposed primary, whose records 586 to 641 of epoch 1 the simulator appended behind the lost records 583 to 585 of epoch 2.
 The reference is now truncated at the first record in which the chosen replica differs, and `GrantsAreExclusive` undoes the lost records, so it checks the chosen history whole.
 Leaving the deposed primary's records out also passed, but checks less. On commit `81454e76` the seed fails, and passes with only this change.
+
+That was not enough. In seed 17013662 the deposed primary's tail held a put that its client had repeated at the next primary, and `WriteResultsMatchLog` saw it twice. Undoing the lost put would leave other false alarms:
+the next primary may also have refused such a write, or ordered it differently. Those records never committed, so the invariants on clients' results no longer see them. They used to see only the part beyond the lost history's end.

@@ -8,6 +8,7 @@ import io.tenure.protocol.map.NodeInfo;
 import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.simulation.Simulation;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,12 @@ public final class ClusterMonitor {
   private final ClusterMap map;
   private final Map<String, NodeInfo> nodesByName = new HashMap<>();
   private final List<CommittedLog> committedLogs = new ArrayList<>();
+
+  /**
+   * The partitions whose reference ends in records that a forced recovery put in place of others.
+   */
+  private final BitSet divergedPartitions = new BitSet();
+
   private final List<ClusterObserver> observers = new ArrayList<>();
   private final List<ClusterObserver.EventObserver> eventObservers = new ArrayList<>();
 
@@ -98,13 +105,22 @@ public final class ClusterMonitor {
     if (replacesLostRecord(node, partition, record)) {
       List<LogRecord> lostRecords = List.copyOf(log.getRecordsFrom(record.getPreviousIndex() + 1));
       log.acceptLossAfter(record.getPreviousIndex());
+      divergedPartitions.set(partition);
       notifyObservers(observer -> observer.onRecordsLost(partition, lostRecords));
     }
     notifyObservers(observer -> observer.onReplicaCommitted(node, partition, record));
     if (record.getIndex() > log.getLastIndex()) {
       log.appendRecord(record);
       List<Effect> effects = CommittedLog.decodeEffects(record);
-      notifyObservers(observer -> observer.onCommitted(partition, record, effects));
+      PartitionConfig config = map.findConfig(partition);
+      if (divergedPartitions.get(partition)
+          && config != null
+          && record.getIndex() <= config.generationIndex()) {
+        notifyObservers(observer -> observer.onRecordRecovered(partition, record, effects));
+      } else {
+        divergedPartitions.clear(partition);
+        notifyObservers(observer -> observer.onCommitted(partition, record, effects));
+      }
     }
   }
 

@@ -60,6 +60,13 @@ public interface ClusterObserver {
   /** A forced recovery has removed {@code records} from the end of the {@link CommittedLog}. */
   default void onRecordsLost(int partition, List<LogRecord> records) {}
 
+  /**
+   * That recovery has applied {@code record} in their place. It never committed under R1, and its
+   * caller may have been refused or have repeated it since, so no client's result is checked
+   * against it.
+   */
+  default void onRecordRecovered(int partition, LogRecord record, List<Effect> effects) {}
+
   /** The machine of {@code host} and its clock have stopped. */
   default void onFrozen(SimulatedHost host) {}
 

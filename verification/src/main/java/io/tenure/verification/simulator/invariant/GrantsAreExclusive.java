@@ -64,7 +64,9 @@ final class GrantsAreExclusive extends Invariant {
   public void onRecordsLost(int partition, List<LogRecord> records) {
     for (LogRecord record : records.reversed()) {
       for (Effect effect : CommittedLog.decodeEffects(record).reversed()) {
-        if (effect instanceof Effect.LockChange change && change.token() != 0) {
+        if (effect instanceof Effect.LockChange change
+            && change.token() != 0
+            && change.share().isExclusive()) {
           LogRecord grant =
               change.kind() == EffectKind.LOCK_GRANT
                   ? null
@@ -73,5 +75,10 @@ final class GrantsAreExclusive extends Invariant {
         }
       }
     }
+  }
+
+  @Override
+  public void onRecordRecovered(int partition, LogRecord record, List<Effect> effects) {
+    onCommitted(partition, record, effects);
   }
 }
