@@ -54,7 +54,8 @@ final class CallChecks {
           Check.IDEMPOTENCY_KEYS,
           first.outcome() == second.outcome()
               && first.version() == second.version()
-              && first.lease() == second.lease(),
+              && first.lease() == second.lease()
+              && (!first.isOk() || first.value().equals(second.value())),
           "the first result again",
           repetition);
     }

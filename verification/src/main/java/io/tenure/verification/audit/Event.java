@@ -13,6 +13,10 @@ import java.util.List;
   @JsonSubTypes.Type(Event.Hold.class),
   @JsonSubTypes.Type(Event.Delivery.class),
   @JsonSubTypes.Type(Event.Watch.class),
+  @JsonSubTypes.Type(Event.ResourceCall.class),
+  @JsonSubTypes.Type(Event.Share.class),
+  @JsonSubTypes.Type(Event.RefusedSet.class),
+  @JsonSubTypes.Type(Event.ResourceFeed.class),
   @JsonSubTypes.Type(Event.Failure.class)
 })
 sealed interface Event {
@@ -72,6 +76,26 @@ sealed interface Event {
       int awaitedFeedSize,
       List<FeedEntry> changes)
       implements Event {}
+
+  /** A call of a {@link ResourceWorker}, with all of its retries. */
+  record ResourceCall(Request request, Reply reply, long startNanos, long endNanos)
+      implements Event {}
+
+  /**
+   * A client relied on a grant, by itself or in a set, from {@code startNanos} to {@code endNanos}.
+   */
+  record Share(String lock, long token, int weight, long startNanos, long endNanos)
+      implements Event {
+    int countPermits() {
+      return weight == Request.EXCLUSIVE ? ResourceWorker.PERMITS : weight;
+    }
+  }
+
+  /** A lock set was refused, and {@code heldLocks}, which no other call names, were then held. */
+  record RefusedSet(List<String> heldLocks) implements Event {}
+
+  /** The changes under the prefix of the {@link ResourceWorker}s, as read after the load. */
+  record ResourceFeed(List<FeedEntry> entries) implements Event {}
 
   /** An error that ended a worker, or that the documentation does not allow. */
   record Failure(String message) implements Event {}

@@ -50,6 +50,11 @@ final class FeedWorker {
     return changes;
   }
 
+  /** Like {@link #catchUp}, for the prefix of the {@link ResourceWorker}s. */
+  void recordResourceFeed() throws InterruptedException {
+    readUntilCaughtUp(0, entries -> recording.addEvent(new Event.ResourceFeed(entries)));
+  }
+
   /** Builds a copy of the keys and locks from a snapshot that it interrupts and resumes. */
   void copySnapshot() throws InterruptedException {
     List<FeedEntry> entries = new ArrayList<>();

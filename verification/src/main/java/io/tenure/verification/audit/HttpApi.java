@@ -82,6 +82,7 @@ final class HttpApi implements Api {
     Reply reply = createReply(first, startNanos);
     if (!request.isRead()
         && request.waitMillis == 0
+        && request.type != Request.CallType.CLAIM // Its repetition fails once the grant has ended.
         && isFinal(first)
         && (!hasRepeatedCall
             || ThreadLocalRandom.current().nextDouble() < REPETITION_PROBABILITY)) {
@@ -309,12 +310,15 @@ final class HttpApi implements Api {
 
   private static Reply createReply(Result result, long startNanos) {
     JsonNode body = result.body();
+    boolean isOk = result.outcome() == Outcome.OK;
+    JsonNode row = body.path("values").valueStream().findFirst().orElse(body);
     return new Reply(
         result.outcome(),
-        body.path(body.has("token") ? "token" : "version").asLong(),
-        body.path(result.outcome() == Outcome.OK ? "value" : "message").asText(),
+        body.path(body.has("token") ? "token" : isOk ? "version" : "current_version").asLong(),
+        row.path(isOk ? "value" : "message").asText(),
         Long.parseUnsignedLong(body.path("lease").asText("0")),
-        startNanos + TimeUnit.MILLISECONDS.toNanos(body.path("valid_for_ms").asLong()));
+        startNanos + TimeUnit.MILLISECONDS.toNanos(body.path("valid_for_ms").asLong()),
+        body.path("attempt").asLong());
   }
 
   private static boolean isFinal(Result result) {

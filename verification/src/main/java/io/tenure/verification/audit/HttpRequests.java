@@ -21,15 +21,29 @@ final class HttpRequests {
       case PUT -> new Message("PUT", "/v1/keys/" + name + formatOptions(request), request.value);
       case DELETE -> new Message("DELETE", "/v1/keys/" + name + formatOptions(request), "");
       case TRANSACTION -> createTransaction(request);
-      case ACQUIRE ->
-          createPost(
-              "/v1/locks/" + name,
-              Map.of("ttl_ms", request.ttlMillis, "wait_ms", request.waitMillis));
+      case ACQUIRE -> createPost("/v1/locks/" + name, createLockOptions(request));
       case RELEASE -> new Message("DELETE", "/v1/locks/" + name + "?token=" + request.token, "");
       case CHECK_TOKEN -> new Message("GET", "/v1/grants/" + name + "?token=" + request.token, "");
       case GRANT_LEASE ->
           createPost(
               "/v1/leases", Map.of("partition_key", request.key, "ttl_ms", request.ttlMillis));
+      case SWAP -> createSwap(request);
+      case INCREMENT ->
+          createPost(
+              "/v1/counters/" + name,
+              Map.of("delta", request.delta, "min", 0, "max", ResourceWorker.MAX_COUNTER_VALUE));
+      case CLAIM ->
+          createPost(
+              "/v1/claims",
+              Map.of(
+                  "prefix",
+                  request.key,
+                  "ttl_ms",
+                  request.ttlMillis,
+                  "max_attempts",
+                  ResourceWorker.MAX_ATTEMPTS,
+                  "dead_letter",
+                  request.secondKey));
     };
   }
 
@@ -39,6 +53,28 @@ final class HttpRequests {
 
   static String encodeText(String text) {
     return URLEncoder.encode(text, StandardCharsets.UTF_8);
+  }
+
+  private static Map<String, ?> createLockOptions(Request request) {
+    Map<String, Object> options = new LinkedHashMap<>();
+    options.put("ttl_ms", request.ttlMillis);
+    options.put("wait_ms", request.waitMillis);
+    if (request.weight != Request.EXCLUSIVE) {
+      options.put("permits", ResourceWorker.PERMITS);
+      options.put("weight", request.weight);
+    }
+    return options;
+  }
+
+  private static Message createSwap(Request request) {
+    List<Map<String, ?>> conditions =
+        request.expectedValue.isEmpty()
+            ? List.of()
+            : List.of(Map.of("key", request.key, "value", request.expectedValue));
+    List<Map<String, ?>> operations =
+        List.of(Map.of("get", request.key), Map.of("put", request.key, "value", request.value));
+    return createPost(
+        "/v1/transactions", Map.of("conditions", conditions, "operations", operations));
   }
 
   private static Message createTransaction(Request request) {
@@ -66,6 +102,9 @@ final class HttpRequests {
     }
     if (request.ttlMillis != 0) {
       options.put("ttl_ms", request.ttlMillis);
+    }
+    if (request.delayMillis != 0) {
+      options.put("delay_ms", request.delayMillis);
     }
     if (request.lease != 0) {
       options.put("lease", Long.toUnsignedString(request.lease));

@@ -1,19 +1,26 @@
 package io.tenure.verification.audit;
 
+import io.tenure.client.Bounds;
+import io.tenure.client.ConditionFailedException;
+import io.tenure.client.DeadLetterPolicy;
 import io.tenure.client.DeleteOptions;
 import io.tenure.client.FeedBatch;
 import io.tenure.client.FeedCursor;
 import io.tenure.client.FeedOptions;
 import io.tenure.client.FeedReader;
+import io.tenure.client.IncrementResult;
+import io.tenure.client.KeyValue;
 import io.tenure.client.Lease;
 import io.tenure.client.LeaseOptions;
 import io.tenure.client.Lock;
+import io.tenure.client.LockMode;
 import io.tenure.client.LockOptions;
 import io.tenure.client.PutOptions;
 import io.tenure.client.ScanOptions;
 import io.tenure.client.TenureClient;
 import io.tenure.client.TenureException;
 import io.tenure.client.Transaction;
+import io.tenure.client.TransactionResult;
 import io.tenure.client.WatchOptions;
 import io.tenure.verification.audit.Reply.Outcome;
 import java.nio.charset.StandardCharsets;
@@ -46,6 +53,12 @@ final class JavaApi implements Api {
     }
   }
 
+  static LockMode toLockMode(int weight) {
+    return weight == Request.EXCLUSIVE
+        ? LockMode.EXCLUSIVE
+        : LockMode.ofPermits(ResourceWorker.PERMITS, weight);
+  }
+
   @Override
   public String getName() {
     return "java";
@@ -58,7 +71,7 @@ final class JavaApi implements Api {
         case GET ->
             client
                 .get(request.key)
-                .map(row -> new Reply(Outcome.OK, row.version(), row.valueAsString(), 0, 0))
+                .map(row -> Reply.ofValue(row.version(), row.valueAsString()))
                 .orElse(Reply.ofVersion(0));
         case PUT -> Reply.ofVersion(client.put(request.key, request.value, toPutOptions(request)));
         case DELETE -> deleteKey(request);
@@ -78,9 +91,20 @@ final class JavaApi implements Api {
               client.grantLease(
                   request.key,
                   LeaseOptions.ttl(Duration.ofMillis(request.ttlMillis)).withoutRenewal());
-          yield new Reply(Outcome.OK, 0, "", lease.id(), lease.deadlineNanos());
+          yield Reply.ofGrant(0, lease.id(), lease.deadlineNanos());
         }
+        case SWAP -> swapValue(request);
+        case INCREMENT -> {
+          IncrementResult sum =
+              client.increment(
+                  request.key, request.delta, new Bounds(0, ResourceWorker.MAX_COUNTER_VALUE));
+          yield Reply.ofValue(sum.version(), Long.toString(sum.value()));
+        }
+        case CLAIM -> claimJob(request);
       };
+    } catch (ConditionFailedException e) {
+      return new Reply(
+          Outcome.CONDITION_FAILED, e.getCurrentVersion(), String.valueOf(e.getMessage()), 0, 0, 0);
     } catch (TenureException e) {
       return Reply.ofError(classifyError(e), String.valueOf(e.getMessage()));
     }
@@ -189,16 +213,47 @@ final class JavaApi implements Api {
     return Reply.ofVersion(transaction.commit());
   }
 
+  private Reply swapValue(Request request) {
+    Transaction transaction = client.transaction().get(request.key).put(request.key, request.value);
+    if (!request.expectedValue.isEmpty()) {
+      transaction = transaction.ifValue(request.key, request.expectedValue);
+    }
+    TransactionResult result = transaction.commitWithResult();
+    KeyValue previous = result.values().get(request.key);
+    return Reply.ofValue(result.version(), previous == null ? "" : previous.valueAsString());
+  }
+
+  private Reply claimJob(Request request) {
+    return client
+        .claimNext(
+            request.key,
+            LockOptions.ttl(Duration.ofMillis(request.ttlMillis))
+                .withoutRenewal()
+                .releaseSecret("none"),
+            new DeadLetterPolicy(ResourceWorker.MAX_ATTEMPTS, request.secondKey))
+        .map(
+            job ->
+                new Reply(
+                    Outcome.OK,
+                    job.lock().fencingToken(),
+                    job.entry().valueAsString(),
+                    job.lock().leaseId(),
+                    job.lock().deadlineNanos(),
+                    job.attempt()))
+        .orElse(Reply.ofVersion(0));
+  }
+
   private Reply acquireLock(Request request) {
     LockOptions options =
         LockOptions.ttl(Duration.ofMillis(request.ttlMillis))
+            .mode(toLockMode(request.weight))
             .waitUpTo(Duration.ofMillis(request.waitMillis));
     lock =
         client.acquireLock(
             request.key,
             request.isRenewed ? options : options.withoutRenewal().releaseSecret("none"));
     lockPeriodNanos = Duration.ofMillis(request.ttlMillis).toNanos();
-    return new Reply(Outcome.OK, lock.fencingToken(), "", lock.leaseId(), lock.deadlineNanos());
+    return Reply.ofGrant(lock.fencingToken(), lock.leaseId(), lock.deadlineNanos());
   }
 
   private static PutOptions toPutOptions(Request request) {
@@ -211,6 +266,9 @@ final class JavaApi implements Api {
     }
     if (request.ttlMillis != 0) {
       options = options.ttl(Duration.ofMillis(request.ttlMillis));
+    }
+    if (request.delayMillis != 0) {
+      options = options.delay(Duration.ofMillis(request.delayMillis));
     }
     if (request.lease != 0) {
       options = options.lease(request.lease);

@@ -34,6 +34,7 @@ final class RecordedRun {
     run.registers.values().forEach(register -> register.checkLinearizability(findings));
     new HoldChecks(run, findings).checkHolds();
     new FeedChecks(run, findings).checkReaders();
+    new ResourceChecks(run, findings).checkResources();
     return findings;
   }
 

@@ -3,12 +3,15 @@ package io.tenure.verification.audit;
 import io.tenure.client.FeedCursor;
 import io.tenure.client.FeedOptions;
 import io.tenure.client.FeedReader;
+import io.tenure.client.LockOptions;
+import io.tenure.client.TenureException;
 import io.tenure.client.consumer.Consumers;
 import io.tenure.verification.audit.Event.Listing;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Function;
 
 /** Runs the workers on keys under a new prefix, and then reads the final state and feed. */
 final class Recorder {
@@ -27,6 +30,7 @@ final class Recorder {
 
   private final String runName = "audit-" + UUID.randomUUID().toString().substring(0, 8);
   private final String prefix = runName + "/";
+  private final String resourcePrefix = runName + "-resources/";
   private final Connections connections;
   private final Recording recording;
   private final List<Thread> threads = new ArrayList<>();
@@ -50,6 +54,9 @@ final class Recorder {
       start = reader.cursor();
     }
     startCallWorkers();
+    if (supportsSharedLocks()) {
+      startResourceWorkers();
+    }
     List<FeedWorker> readers = new ArrayList<>();
     for (int i = 0; i < READER_COUNT; i++) {
       readers.add(createReader("reader-" + i, start));
@@ -73,6 +80,10 @@ final class Recorder {
     awaitThreads(endNanos + FINAL_TIMEOUT.toNanos());
     startThread(
         () -> readFinalState(createReader(Event.Delivery.FINAL_READER, start), readers, consumer));
+    startThread(
+        new FeedWorker(
+                "resources", resourcePrefix, start.toString(), connections.createApis(), recording)
+            ::recordResourceFeed);
     awaitThreads(System.nanoTime() + FINAL_TIMEOUT.toNanos());
   }
 
@@ -89,6 +100,37 @@ final class Recorder {
     connections.createApis().forEach(api -> repeatStep(createWorker(api)::scanKeys));
     if (connections.isSecure()) {
       repeatStep(createWorker(connections.createHttpApi("invalid"))::writeWithoutAuthorization);
+    }
+  }
+
+  /** Below feature level 3 the checks of the {@link ResourceWorker}s stay untested. */
+  private boolean supportsSharedLocks() {
+    try {
+      connections
+          .getClient()
+          .acquireLock(resourcePrefix + "probe", LockOptions.defaults().shared())
+          .close();
+    } catch (TenureException e) {
+      return e.getCode() != TenureException.Code.UNSUPPORTED_VERSION;
+    }
+    return true;
+  }
+
+  private void startResourceWorkers() {
+    List<Function<ResourceWorker, Step>> steps =
+        List.of(
+            worker -> worker::sharePermits,
+            worker -> worker::sharePermits,
+            worker -> () -> worker.useLockSet(connections.getClient()),
+            worker -> worker::swapValue,
+            worker -> worker::incrementCounter,
+            worker -> worker::processJobs);
+    for (Function<ResourceWorker, Step> step : steps) {
+      for (Api api : connections.createApis()) {
+        repeatStep(
+            step.apply(
+                new ResourceWorker("worker-" + threads.size(), resourcePrefix, api, recording)));
+      }
     }
   }
 

@@ -3,6 +3,7 @@ package io.tenure.verification.audit;
 /** The arguments of one call. A field that keeps its initial value is not sent. */
 final class Request {
   static final long ANY_VERSION = -1;
+  static final int EXCLUSIVE = 0;
 
   enum CallType {
     GET,
@@ -13,7 +14,13 @@ final class Request {
     ACQUIRE,
     RELEASE,
     CHECK_TOKEN,
-    GRANT_LEASE
+    GRANT_LEASE,
+    /** A transaction that gets {@link #key} and puts {@link #value} in it. */
+    SWAP,
+    /** Adds {@link #delta}, from 0 to {@link ResourceWorker#MAX_COUNTER_VALUE}. */
+    INCREMENT,
+    /** Claims a job under {@link #key}, with dead letters under {@link #secondKey}. */
+    CLAIM
   }
 
   CallType type = CallType.GET;
@@ -32,6 +39,12 @@ final class Request {
   long lease;
   String fenceLock = "";
   long token;
+  String expectedValue = "";
+  long delta;
+  long delayMillis;
+
+  /** How many of {@link ResourceWorker#PERMITS} an acquisition takes. */
+  int weight = EXCLUSIVE;
 
   /** Whether a transaction releases {@link #fenceLock}. */
   boolean releasesLock;

@@ -8,6 +8,8 @@ import io.tenure.verification.audit.Event.Call;
 import io.tenure.verification.audit.Event.Delivery;
 import io.tenure.verification.audit.Event.Hold;
 import io.tenure.verification.audit.Event.Listing;
+import io.tenure.verification.audit.Event.ResourceCall;
+import io.tenure.verification.audit.Event.Share;
 import io.tenure.verification.audit.Reply.Outcome;
 import io.tenure.verification.audit.Request.CallType;
 import java.io.IOException;
@@ -29,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Records a secure cluster, and shows that every check fails on a falsified recording. */
@@ -130,6 +133,32 @@ class AuditTest {
         .contains(Check.WATCH_STATE);
   }
 
+  @ParameterizedTest
+  @CsvSource({"SWAP,TRANSACTION_READS", "INCREMENT,COUNTERS"})
+  void failsOnRefusalOfTrueCondition(CallType type, Check check) {
+    ResourceCall call = findResourceCall(type);
+    Request request = Request.create(type, call.request().key);
+    request.expectedValue = call.request().value;
+    Reply refusal = new Reply(Outcome.CONDITION_FAILED, call.reply().version(), "", 0, 0, 0);
+
+    assertThat(
+            RecordedRun.checkEvents(addEvent(new ResourceCall(request, refusal, 0, 0)))
+                .getViolatedChecks())
+        .containsExactly(check);
+  }
+
+  @Test
+  void failsOnDeadLetterWithoutAttempts() {
+    String job = ResourceWorker.QUEUE + "job";
+    List<FeedEntry> move =
+        List.of(
+            new FeedEntry("1", 0, 1, "delete", job, "", 0, 0, false),
+            new FeedEntry("2", 0, 1, "put", ResourceWorker.DEAD_LETTERS + "job", job, 0, 0, false));
+
+    assertThat(RecordedRun.checkEvents(addEvent(new Event.ResourceFeed(move))).getViolatedChecks())
+        .containsExactly(Check.JOB_ATTEMPTS);
+  }
+
   /** Returns a correct watch of the cold keys, of which even a slow run writes several. */
   private Event.Watch createWatch() {
     Listing scan = createEmptyListing(Listing.Source.SCAN);
@@ -206,6 +235,43 @@ class AuditTest {
         findCall(call -> call.request().key.endsWith("-state")).request().token--;
         yield events;
       }
+      case TRANSACTION_READS -> {
+        ResourceCall swap = findResourceCall(CallType.SWAP);
+        yield addReply(swap, Reply.ofValue(swap.reply().version(), swap.request().value));
+      }
+      case COUNTERS -> {
+        findResourceCall(CallType.INCREMENT).request().delta++;
+        yield events;
+      }
+      case CAPACITY -> { // Every client still relies on its grant.
+        yield events.stream()
+            .map(
+                event ->
+                    event instanceof Share share
+                        ? new Share(
+                            share.lock(),
+                            share.token(),
+                            share.weight(),
+                            share.startNanos(),
+                            Event.NEVER)
+                        : event)
+            .toList();
+      }
+      case LOCK_SETS -> addEvent(new Event.RefusedSet(List.of("lock")));
+      case JOB_ATTEMPTS -> {
+        ResourceCall claim = findResourceCall(CallType.CLAIM);
+        Reply job = claim.reply();
+        yield addReply(
+            claim, new Reply(Outcome.OK, job.version(), job.value(), 0, 0, job.attempt() + 1));
+      }
+      case JOB_DELAYS -> {
+        String key = findResourceCall(CallType.CLAIM).reply().value();
+        findEvent(ResourceCall.class, call -> call.request().value.equals(key))
+                .request()
+                .delayMillis =
+            Duration.ofHours(1).toMillis();
+        yield events;
+      }
       case FEED_ORDER -> replaceChange(change, Delivery.FINAL_READER, List.of(change, change));
       case FEED_RESUME -> replaceChange(change, "reader-0", List.of());
       case FEED_ONLY_COMMITTED ->
@@ -240,7 +306,7 @@ class AuditTest {
     return new Call(
         "java",
         Request.create(CallType.GET, put.request().key),
-        new Reply(Outcome.OK, version, previous == null ? "" : previous.value(), 0, 0),
+        Reply.ofValue(version, previous == null ? "" : previous.value()),
         put.endNanos() + 1,
         put.endNanos() + 2);
   }
@@ -292,6 +358,16 @@ class AuditTest {
     List<Event> extended = new ArrayList<>(events);
     extended.add(event);
     return extended;
+  }
+
+  private List<Event> addReply(ResourceCall call, Reply reply) {
+    return addEvent(new ResourceCall(call.request(), reply, call.startNanos(), call.endNanos()));
+  }
+
+  private ResourceCall findResourceCall(CallType type) {
+    return findEvent(
+        ResourceCall.class,
+        call -> call.request().type == type && call.reply().isOk() && call.reply().version() != 0);
   }
 
   private Call findCall(Predicate<Call> filter) {
