@@ -195,6 +195,9 @@ final class NettyNetwork implements Network {
           tls.getClientContext().newHandler(channel.alloc(), address.host(), address.port());
       sslHandler.setHandshakeTimeoutMillis(OUTBOUND_HANDSHAKE_TIMEOUT_MILLIS);
       addTlsHandlers(channel, connection, sslHandler);
+      if (!channel.isOpen()) {
+        return; // The handshake's first write has failed, and its listener closes the connection.
+      }
     }
     attachChannel(channel, connection);
   }

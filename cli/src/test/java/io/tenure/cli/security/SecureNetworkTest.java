@@ -5,6 +5,12 @@ import static io.tenure.cli.security.SecureCluster.exchangeFrames;
 import static io.tenure.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.read.ListAppender;
+import io.netty.util.concurrent.DefaultPromise;
+import org.slf4j.LoggerFactory;
 import io.tenure.client.Credentials;
 import io.tenure.client.internal.support.TlsCredentials;
 import io.tenure.protocol.FrameTypes;
@@ -44,6 +50,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -118,6 +125,35 @@ class SecureNetworkTest {
       }
       assertThat(clientEvents.take()).isEqualTo(CloseReason.RESET);
     }
+  }
+
+  /** The reset has to arrive before the loop sees the connection, so the loop is held up. */
+  @Test
+  void logsNothingForAResetBeforeTheHandshake() throws Exception {
+    Logger logger = (Logger) LoggerFactory.getLogger(DefaultPromise.class);
+    ListAppender<ILoggingEvent> appender = new ListAppender<>();
+    appender.start();
+    logger.addAppender(appender);
+    logger.setLevel(Level.WARN);
+    Network network = TlsCredentials.createNetwork(clientLoop, admin);
+    try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      address = new Address("127.0.0.1", server.getLocalPort());
+      for (int i = 0; i < 10; i++) {
+        clientLoop.execute(
+            () -> {
+              sendFrames(network);
+              clientLoop.execute(() -> LockSupport.parkNanos(20_000_000));
+            });
+        try (Socket socket = server.accept()) {
+          socket.setSoLinger(true, 0);
+        }
+        assertThat(clientEvents.take()).isEqualTo(CloseReason.RESET);
+      }
+    } finally {
+      logger.detachAppender(appender);
+      logger.setLevel(null);
+    }
+    assertThat(appender.list).isEmpty();
   }
 
   @Test
