@@ -10,7 +10,6 @@ import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.read.ListAppender;
 import io.netty.util.concurrent.DefaultPromise;
-import org.slf4j.LoggerFactory;
 import io.tenure.client.Credentials;
 import io.tenure.client.internal.support.TlsCredentials;
 import io.tenure.protocol.FrameTypes;
@@ -59,6 +58,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.slf4j.LoggerFactory;
 
 /** Checks the transport's behavior under TLS against an echo server on a real socket. */
 @Timeout(120)

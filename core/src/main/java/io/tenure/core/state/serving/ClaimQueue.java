@@ -61,6 +61,8 @@ final class ClaimQueue {
 
   private final NavigableSet<Key> candidates = new TreeSet<>();
 
+  private final DelayEnds delayEnds;
+
   /** The unanswered calls in arrival order, each with the timer of its wait, if any. */
   private final SequencedMap<ClientCall, Optional<ScheduledTask>> calls = new LinkedHashMap<>();
 
@@ -94,6 +96,7 @@ final class ClaimQueue {
     this.prefix = prefix;
     this.owner = owner;
     this.unreadKey = prefix;
+    this.delayEnds = new DelayEnds(owner.retained());
     owner.retained().charge(OVERHEAD_BYTES);
   }
 
@@ -149,10 +152,16 @@ final class ClaimQueue {
     }
   }
 
-  /** Notes that {@code key} has been delayed. */
-  void delayKey(Key key) {
+  /** Notes that {@code key} has been delayed until {@code deadlineMicros}. */
+  void delayKey(Key key, long deadlineMicros) {
     removeKey(key);
     countDelayedJobs(1);
+    delayEnds.addJob(key, deadlineMicros);
+  }
+
+  void endDelay(Key key) {
+    delayEnds.removeJob(key);
+    offerKey(key);
   }
 
   /** Counts an idle check, and returns whether the queue is still worth its memory. */
@@ -173,6 +182,7 @@ final class ClaimQueue {
   List<ClientCall> closeQueue() {
     closed = true;
     dropKeysFrom(prefix);
+    delayEnds.removeDueJobs(Long.MAX_VALUE, _ -> {});
     owner.retained().release(OVERHEAD_BYTES);
     List<ClientCall> unansweredCalls = List.copyOf(calls.keySet());
     unansweredCalls.forEach(this::removeCall);
@@ -203,6 +213,7 @@ final class ClaimQueue {
   private void runTurn() {
     LoadQueue loads = state.committed.loads;
     for (int step = 0; !calls.isEmpty(); step++) {
+      delayEnds.removeDueJobs(state.readClock(), this::offerKey);
       if (step == MAX_TURN_STEPS) {
         resources.loop.schedule(0, this::runTurn);
         return;
@@ -266,6 +277,9 @@ final class ClaimQueue {
                   dropKeysFrom(page.nextKey);
                 }
                 countDelayedJobs(page.countDelayedJobs());
+                if (!closed) {
+                  page.visitDelayedJobs(delayEnds::addJob);
+                }
                 page.listReadyKeys().forEach(this::offerKey);
                 if (!closed && !page.orphanKeys.isEmpty()) {
                   evaluator.deleteOrphans(page.orphanKeys);

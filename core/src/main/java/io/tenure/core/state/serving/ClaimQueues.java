@@ -6,7 +6,6 @@ import io.tenure.core.state.format.Key;
 import io.tenure.protocol.JobRow;
 import io.tenure.protocol.Keys;
 import io.tenure.protocol.log.Effect;
-import io.tenure.protocol.log.EffectKind;
 import io.tenure.protocol.request.Operation;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -75,7 +74,9 @@ final class ClaimQueues {
     if (JobRow.DELAY.isKindOf(effect.key())) {
       visitQueues(
           JobRow.toJobKey(effect.key()),
-          effect.kind() == EffectKind.PUT ? ClaimQueue::delayKey : ClaimQueue::offerKey);
+          effect instanceof Effect.Put put
+              ? (queue, job) -> queue.delayKey(job, put.deadlineMicros())
+              : ClaimQueue::endDelay);
     }
     if (JobRow.isJobRow(effect.key())) {
       return;

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A range of a queue's stored jobs, which a scan thread reads and the event loop then uses. */
@@ -21,6 +22,7 @@ final class JobPage {
     final long writeId;
     boolean due;
     boolean delayed;
+    long delayEndMicros;
 
     StoredJob(Key key, long writeId) {
       this.key = key;
@@ -88,6 +90,13 @@ final class JobPage {
     return jobs.stream().filter(job -> job.delayed).count();
   }
 
+  /** Passes each delayed job and the end of its delay to {@code visitor}. */
+  void visitDelayedJobs(ObjLongConsumer<Key> visitor) {
+    jobs.stream()
+        .filter(job -> job.delayed)
+        .forEach(job -> visitor.accept(job.key, job.delayEndMicros));
+  }
+
   /** Merges the rows of {@code kind} with the jobs. Many orphans end the page early. */
   private void joinRows(StateStore.View view, JobRow kind) throws IOException {
     byte[] fromKey = createStoreKey(kind.createKey(firstKey.bytes));
@@ -111,7 +120,9 @@ final class JobPage {
           if (job == null) {
             orphanKeys.add(copyKey(storeKey, 0));
           } else if (kind == JobRow.DELAY) {
-            job.delayed = JobStates.decodeNumber(Row.decode(value), job.writeId) != 0;
+            Row delay = Row.decode(value);
+            job.delayed = JobStates.decodeNumber(delay, job.writeId) != 0;
+            job.delayEndMicros = delay.deadlineMicros();
           }
           return true;
         });

@@ -16,6 +16,8 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The stored attempts and delays of jobs, in queues of several pages. */
 class JobStateTest {
@@ -41,6 +43,27 @@ class JobStateTest {
       assertThat(((Result.Claimed) claimJob("{q}/dead/")).row().key()).isEqualTo(createKey(index));
     }
     assertThat(claimJob("{q}/dead/")).isEqualTo(new Result.Written(0, 0));
+  }
+
+  /** The queue learns of the short delay from its effect, or after a restart from a page. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void claimsJobAtTheEndOfItsDelayWhileSweeperIsBlocked(boolean restarts) {
+    claimJob("{q}/dead/");
+    for (int index = 0; index < 1_500; index++) {
+      putJob(index, HOUR_MILLIS);
+    }
+    putJob(1_500, 20_000);
+    if (restarts) {
+      restartNode();
+    }
+    node.blockWorker("state-sweeper");
+    assertThat(claimJob("{q}/dead/")).isEqualTo(new Result.Written(0, 0));
+    putJob(1_501, 0);
+
+    node.runWithCommits(Duration.ofSeconds(20));
+
+    assertThat(((Result.Claimed) claimJob("{q}/dead/")).row().key()).isEqualTo(createKey(1_500));
   }
 
   @Test

@@ -87,6 +87,10 @@ final class StateFixture {
     process.resume();
   }
 
+  void blockWorker(String workerName) {
+    process.setWorkerStuck(workerName, true);
+  }
+
   /** Restarts the node as a serving primary whose callers can make it retain {@code byteCount}. */
   void limitRetainedMemory(long byteCount) {
     settings.callerMemoryBytes = byteCount / 2 * 3;

@@ -99,9 +99,9 @@ final class RandomSeedVariants {
         new Case(
             createVariant("A job is not claimed after its delay")
                 .replaceSource(
-                    "core.state.serving.ClaimQueues",
-                    ": ClaimQueue::offerKey",
-                    ": ClaimQueue::removeKey"),
+                    "core.state.serving.ClaimQueue",
+                    "delayEnds.removeJob(key); offerKey(key);",
+                    "delayEnds.removeJob(key);"),
             "ClaimsMatchLog"),
         new Case(findVariant("A token releases any hold"), "HoldsAreExclusive"),
         new Case(findVariant("Client deadline ignores clock slew"), "HoldsAreExclusive"),
