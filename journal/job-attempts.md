@@ -59,3 +59,9 @@ So counting attempts costs about a tenth of one queue's highest rate, by the med
 The first claim, which reads past the delayed jobs, took 30 ms and 4.3 s. The pages of a million jobs with their delays are about 200 MB, and scans are paced at 64 MiB/s, which would explain most of that. So it grows with the values' size; no cheaper way to find the ready jobs was built.
 
 On four busy cores, one claim moved 100,000 jobs that had used their attempts in 3.2 s, and then returned the job behind them.
+
+## A delay that outlasted its time
+
+[The audit](audit-of-0.3.0.md) saw claims pass over two jobs up to 0.8 s after their delays had ended, on saturated CPUs. A read ends a due TTL itself, but a claim looks only at candidates, so only the sweep ended a delay,
+and the sweep waits for the background thread that writes the state. Each queue now keeps its 1,024 earliest delays (`DelayEnds`), and a claim makes the due ones candidates. Later delays, and the wakeup of a waiting claim before its next poll, still need the sweep.
+`JobStateTest` blocks the sweep, and fails without the change. Its cost was not measured.

@@ -78,7 +78,8 @@ final class ResourceChecks {
 
   private void checkCapacity(String lock, List<Share> shares) {
     List<Share> holders = new ArrayList<>();
-    for (Share share : shares.stream().sorted(Comparator.comparing(Share::startNanos)).toList()) {
+    for (Share share :
+        shares.stream().sorted(Comparator.comparingLong(Share::startNanos)).toList()) {
       findings.expect(
           lock.contains(ResourceWorker.CALL_LOCKS) ? Check.LOCK_SETS : Check.CAPACITY,
           getGrants(lock).remove(share.token()) != null,

@@ -243,20 +243,20 @@ class AuditTest {
         findResourceCall(CallType.INCREMENT).request().delta++;
         yield events;
       }
-      case CAPACITY -> { // Every client still relies on its grant.
-        yield events.stream()
-            .map(
-                event ->
-                    event instanceof Share share
-                        ? new Share(
-                            share.lock(),
-                            share.token(),
-                            share.weight(),
-                            share.startNanos(),
-                            Event.NEVER)
-                        : event)
-            .toList();
-      }
+      // Every client still relies on its grant.
+      case CAPACITY ->
+          events.stream()
+              .map(
+                  event ->
+                      event instanceof Share share
+                          ? new Share(
+                              share.lock(),
+                              share.token(),
+                              share.weight(),
+                              share.startNanos(),
+                              Event.NEVER)
+                          : event)
+              .toList();
       case LOCK_SETS -> addEvent(new Event.RefusedSet(List.of("lock")));
       case JOB_ATTEMPTS -> {
         ResourceCall claim = findResourceCall(CallType.CLAIM);

@@ -1,0 +1,66 @@
+# The audit of 0.3.0
+
+A model that had written none of the product recorded clients under faults, and read the release's changes to tests and checkers. It then made the two fixes below, which nobody else has reviewed.
+
+## The recorder
+
+It is a black-box program outside this repository, in Java and Go, and uses Porcupine. Java and HTTP clients run through nodes and two gateways, with TLS, against five nodes and three managers. One stream of faults kills, pauses, freezes, starves and cuts off servers,
+and cuts their power, or slows, fills, wipes and rolls back their disks. A second one overlaps it, and a third kills and pauses the clients.
+
+Its 33 checks from 0.2.0 cover [the guarantees](../docs/guarantees.md) of keys, locks, leases and the feed. They were adapted in three places: every idempotency key has its date, and one without must not succeed; cursors can have format 5; and a fenced write may follow a higher token only if both grants are shared.
+
+| New promise | Check | In `verification/audit` |
+| --- | --- | --- |
+| Shared holders stay within the permits, in the log and as clients believe | `capacity` | The clients' view |
+| Lists of grants, checks of tokens and refusals match one state; shared grants end on time | `shared_reads` | No |
+| A set is taken in order, with one lease for each partition, leaves no lock after a refusal, and fences as a whole | `lock_sets` | Grants and refusals, in Java |
+| The next conflicting holder sees a fenced write | `fenced_visibility` | For exclusive locks, as before |
+| Gets and value conditions see the state before their record; an atomic read sees one instant | `transaction_reads` | Gets and conditions |
+| An increment stays within its bounds, and is refused only beyond them | `bounds` | `counters` |
+| Attempts count grants; a dead letter moves in one record after the last | `job_attempts` | Yes |
+| A delay ends neither early nor late | `job_delays`, `claims` | Not early |
+| `earliest` starts at the first change while retention has passed none | `history_floor` | No |
+| Record ages, heartbeats and admission change no answer | All, with `record_ages`, a starved event loop, and bursts of 1,200 puts | |
+
+No run tested the budget of evictions, a gap in the history, a refusal with `OVERLOADED`, an upgrade, or a stepped wall clock.
+
+## Runs
+
+Each run had five minutes of faults. A *falsification* edits the record so that it breaks one promise; all 57 were detected on the first run's record.
+
+| Commit | Settings | Machine | Faults | Calls | Checks that held |
+| --- | --- | --- | --- | --- | --- |
+| `96658d6a` | `record_ages=true` | 4 saturated cores | 23, and 80 overlapping | 223,419 | 41 of 42 |
+| `66420bdc` | `record_ages=true retention=40s`, values up to 350 KB, mostly faults of disks | 12 shared cores | 18, and 75 | 674,597 | 42; `history_floor` does not apply |
+
+The extended `verification/audit` held all 28 checks under `gateway-faults.yaml` for three minutes (seed 882749373, 25 faults).
+
+| Finding | Outcome |
+| --- | --- |
+| In the first run, five claims passed over a job whose delay had ended | [Fixed](job-attempts.md#a-delay-that-outlasted-its-time) for a queue's next 1,024 delays |
+| 973 stack traces in the logs, one for each TLS connection that was reset at once. Socket options were set on its closed descriptor | Fixed; `SecureNetworkTest` |
+| With 40 s of retention, two consumers with application cursors got `CURSOR_EXPIRED`. Their instances lived 0 to 20 s, and one stores the cursor of a partition without matching changes only every 10 s | Not a wrong answer: the records were older than the retention |
+
+## Changes to tests and checkers
+
+| Change | Verdict |
+| --- | --- |
+| The reference log is truncated where a forced recovery diverges | As strict. It needs a record at or below the generation index, so only a forced recovery reaches it. The checks of shared grants do not undo lost records, which can only raise a false alarm |
+| `LeasesExpireOnTime` leaves partitions on record ages to `DeadlinesFollowAges` | Unchanged on the shared clock. On ages it is stricter for early ends, covers TTLs, and has the same bound for late ones. A primary that lost power is excused what no member can tell it, as before |
+| `MissedTimeTest` no longer keeps a lease for the time that a poll or read stated | It follows a changed promise, and is stricter for late ends. The Java client of 0.2.0 counts no deadline from a poll. Its HTTP server does, if it cannot renew, so the old promise matters until the last one is upgraded |
+| `LatentDamageTest` kills its secondaries in turn | As strict: the same assertion, on the state that its comment always named |
+| `AdminCommandsTest` waits for health first | As strict |
+| `StatusPageFaultTest` has a cluster for each test | The same assertions, and each test checks that the locks survive. No cluster has all three faults in a row any more |
+| `CallerAttributionTest` ignores `grants.timeLeft` | As strict: the field is new, and repeats an ignored one |
+| "Sole voter runs on an old store" has ten seeds | Stricter: seed 1 is among them |
+| `tenure check` consults the feed before it reports two holders | As strict on one clock, and it now compares every open hold. **Weaker on several:** a server that logs a release before the holder sends it is taken for clock error, of any size. `no early expiry` is unchanged |
+| `FeedMatchesLog` excuses only the floor | Stricter at level 3, because `HistoryFloorIsJustified` checks the floor. After one declaration of lost history, it accepts any raise of that partition's floor past records that every member lacks |
+| `LivenessPhase` declares history lost, and accepts partitions that are complete at different times | It declares only a gap that no running node can close, after a disk fault. Both conditions are new since 0.2.0 |
+| `HistoryIsKept` exempts a record that was saved as lost | The invariant is new. It tests only the first record of the range |
+| Four tests of history and two of joins run only at level 2; the variants of the latter too | Their mechanisms exist only there. `HistoryDeletionTest` and `HistoryVariants` cover level 3 |
+| `RandomPauseTest` waits 3.3 s instead of 2.5 s for a failover, and 25 s instead of 15 s for the return to normal | **Weaker.** It tested a tolerance that was deleted, with adaptive timeouts off, and now tests those, whose limit of 3 s is unchanged |
+| `SilenceTimeoutTest` is deleted | **Weaker.** `NodeClassifierTest` has the median. Only `RandomPauseTest` has the limit and the decay, and no test that a pause of 10 s raises no timeout was found |
+| `StarvedHostsTest` expects no handover; `RejoinTest` has half the time and default settings | Stricter |
+| Five tests of `FlowControlTest` are deleted | They tested the refusal of new calls. The shedding of old calls replaces it, with tests of its own |
+| Variants | None is deleted but that of a stated time left, which has a successor. Three break a second rule too, because a new rule covers the first |
+| `RunPlan` turns record ages on in nine seeds of ten | **Weaker for the default,** which few seeds then run |
