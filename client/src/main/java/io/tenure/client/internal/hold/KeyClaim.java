@@ -95,7 +95,7 @@ public final class KeyClaim {
 
   /** Otherwise the poll would take the next job, and use one of its attempts. */
   private void cancelPoll() {
-    if (pendingPoll != null && pendingPoll.isLongPoll() && !engine.isClosing()) {
+    if (pendingPoll != null && pendingPoll.isLongPoll()) {
       Call call =
           new Call(
               partition,

@@ -10,6 +10,8 @@ import io.tenure.verification.simulator.SimulatedCluster;
 import java.time.Duration;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A claim's wait is independent of the call timeout, and ends with its cancellation. */
 class WaitingClaimTest {
@@ -26,19 +28,25 @@ class WaitingClaimTest {
     assertThat(cluster.awaitResult(client.claimNextAsync("{jobs}/", options))).isEmpty();
   }
 
-  @Test
-  void usesNoAttemptForACancelledWait() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void usesNoAttemptForACancelledWait(boolean closesClient) {
     SimulatedCluster cluster = SimulatedCluster.startCluster(1);
     TenureClient client = cluster.connectClient().getApi();
     cluster.awaitResult(client.putAsync("{jobs}/other", "value"));
     LockOptions options = LockOptions.defaults().waitUpTo(Duration.ofSeconds(4));
     DeadLetterPolicy deadLetter = new DeadLetterPolicy(2, "{jobs}/dead/");
+    TenureClient worker = cluster.connectClient().getApi();
     var claims =
-        Stream.generate(() -> client.claimNextAsync("{jobs}/queue/", options, deadLetter))
+        Stream.generate(() -> worker.claimNextAsync("{jobs}/queue/", options, deadLetter))
             .limit(3)
             .toList();
     cluster.runFor(Duration.ofMillis(100));
-    claims.forEach(claim -> claim.cancel(false));
+    if (closesClient) {
+      var _ = worker.closeAsync();
+    } else {
+      claims.forEach(claim -> claim.cancel(false));
+    }
     cluster.runFor(Duration.ofMillis(100));
 
     cluster.awaitResult(client.putAsync("{jobs}/queue/1", "value"));
