@@ -76,3 +76,7 @@ Now a loop that is 3 ms late is loaded too, and congestion allows a move between
 
 An impaired node at first took the budget before all others. A model tester hung one disk of five nodes, and slowed another to 1.2 s per sync: that one was never evicted.
 An impaired node makes no progress, so it now needs no share. Conversely, a busy node that held up commits for 4 s was evicted beyond the budget, which a saturated cluster could do to every node. It now needs one.
+
+## An outage and a forced recovery
+
+In seed 17011242 of 7ba60ccc, a partition waited 30 s for its dead nodes after an operator had forced its recovery, because the cluster counted as in an outage. Such a partition now waits for none.

@@ -3,6 +3,7 @@ package io.tenure.core.manager.placement;
 import io.tenure.core.manager.ClusterSettings;
 import io.tenure.core.manager.cluster.ClusterState;
 import io.tenure.core.replication.HistoryState;
+import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.PartitionConfig;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -169,7 +170,7 @@ final class RepairPlanner {
       boolean required =
           leavingNodeIds.get(targetId)
               || (stalledNodeIds.get(targetId) && needsReplica(config, targetId))
-              || (blocked && down && !awaitedNodeIds.get(targetId))
+              || (blocked && down && !isAwaited(config, targetId))
               || (!Plan.hasSurplus(config) && !moves.isAllowed(config, index, targetId));
       // A move to a node that is down is reversed. Any other target may only be restarting.
       boolean reversed = down && joinProgress.isNewReplica(config.partition(), targetId);
@@ -200,7 +201,7 @@ final class RepairPlanner {
                     .thenComparing(nodeId -> state.isHealthyInSync(config, nodeId)))
             .orElseThrow();
     boolean blocked = !state.isUp(targetId);
-    if (awaitedNodeIds.get(targetId) || !(blocked || moves.canSend(config))) {
+    if (isAwaited(config, targetId) || !(blocked || moves.canSend(config))) {
       return false;
     }
     int index = config.assigned().indexOf(targetId);
@@ -210,6 +211,12 @@ final class RepairPlanner {
     }
     moves.startMove(config, index, replacementId);
     return true;
+  }
+
+  /** An operator who has forced the partition's recovery expects none of its nodes back. */
+  private boolean isAwaited(PartitionConfig config, int targetId) {
+    return awaitedNodeIds.get(targetId)
+        && config.inSync().stream().noneMatch(Member::isPlaceholder);
   }
 
   private boolean needsReplica(PartitionConfig config, int targetId) {

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.core.manager.ClusterFixture;
 import io.tenure.core.manager.ClusterSettings;
+import io.tenure.core.manager.cluster.ManagerMessages;
+import io.tenure.core.manager.proto.Change;
+import io.tenure.core.manager.proto.ForcedRecovery;
 import io.tenure.core.manager.proto.Liveness;
 import io.tenure.core.manager.proto.NodeLifecycle;
 import io.tenure.core.replication.HistoryState;
@@ -14,6 +17,7 @@ import java.util.Arrays;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -127,6 +131,29 @@ final class PlacementPlannerTest {
     assertThat(fixture.copyCount).isZero();
     fixture.runFor(Duration.ofSeconds(3));
     assertThat(fixture.copyCount).isPositive();
+  }
+
+  @Test
+  void repairsPartitionAtOnceAfterForcedRecoveryDuringOutage() {
+    PlannerFixture fixture = createFixture(512, 20);
+    List<Integer> assigned = fixture.state.getConfig(0).assigned();
+    int survivorId = assigned.getLast();
+    evictNode(fixture, 0, survivorId);
+    IntStream.range(0, 20)
+        .filter(nodeId -> nodeId != survivorId && (nodeId < 6 || assigned.contains(nodeId)))
+        .forEach(nodeId -> fixture.setLiveness(nodeId, Liveness.DOWN));
+    ForcedRecovery.Builder recovery =
+        ForcedRecovery.newBuilder()
+            .setBaseEpoch(fixture.state.getConfig(0).epoch())
+            .setMember(ManagerMessages.toMemberId(fixture.state.getMember(survivorId)));
+    fixture.observeChange(
+        fixture.cluster.applyChanges(
+            List.of(Change.newBuilder().setForcedRecovery(recovery).build())));
+    assertThat(fixture.state.getConfig(0).primary().nodeId()).isEqualTo(survivorId);
+
+    fixture.runFor(Duration.ofSeconds(2));
+
+    assertThat(assigned.containsAll(fixture.state.getConfig(0).assigned())).isFalse();
   }
 
   @Test
