@@ -19,6 +19,9 @@ The first version skipped a closing client, on the wrong guess that its connecti
 The request later got 200 with both locks while one was free, and the other stayed held for its period. The cancellation now finds a waiter by its secret too, and ends that lease.
 An acquisition with a `unique_secret` fails when it loses a lease, since starting again would undo the cancellation.
 
+**A short wait that met a failover left its lock held for the whole period.** Each run with killed nodes had one response with `valid_for_ms` 0; in the one examined, the feed showed the grant live for another 20 s.
+By the code, a server does not renew a grant over 3 s after the end of its wait, and then states no time. Python and Go took that for an ended grant. They now delete its lease.
+
 Two behaviors were only undocumented: `retryLater` delays a job that was submitted again, and releasing one lock of a set by its token does not end the holder's `LockSet`.
 
 ## Held

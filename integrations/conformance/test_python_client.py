@@ -210,6 +210,13 @@ def test_unreceived_grant_is_released(server, client):
     assert [request.target for request in server.requests] == ["/v1/locks/name", "/v1/leases/7"]
 
 
+def test_grant_without_time_left_is_released(server, client):
+    server.responses.extend([(200, GRANT | {"valid_for_ms": 0}), (200, {})])
+    with expect_error("outcome_unknown"):
+        client.acquire_lock("name")
+    assert [request.target for request in server.requests] == ["/v1/locks/name", "/v1/leases/1"]
+
+
 def test_prefix_deletion_has_unknown_outcome_after_first_page(server, client):
     server.responses.extend([(200, {"deleted": 1, "next_start_after": "a"}), create_error(403, "not_authorized")])
     with expect_error("outcome_unknown"):

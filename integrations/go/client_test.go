@@ -132,6 +132,15 @@ func TestUnreceivedGrantIsReleased(t *testing.T) {
 	}
 }
 
+func TestGrantWithoutTimeLeftIsReleased(t *testing.T) {
+	client, listRequests := connectToScript(t, createGrant(0), scriptedResponse{200, "{}"})
+	_, err := client.AcquireLock(t.Context(), "name", LockOptions{})
+	expectCode(t, err, "outcome_unknown")
+	if requests := listRequests(); len(requests) != 2 || requests[1].content != "/v1/leases/1" {
+		t.Fatalf("got requests %v; expected the deletion of lease 1 as the second", requests)
+	}
+}
+
 func TestPrefixDeletionHasUnknownOutcomeAfterFirstPage(t *testing.T) {
 	client, _ := connectToScript(t, scriptedResponse{200, `{"deleted": 1, "next_start_after": "a"}`}, createError(403, "not_authorized"))
 	_, err := client.DeletePrefix(t.Context(), "prefix/")

@@ -151,9 +151,15 @@ func (c *Client) requestGrant(ctx context.Context, path string, body fields, opt
 			}
 		}
 		failure := new(Error)
-		if errors.As(err, &failure) && failure.Lease != "" {
+		errors.As(err, &failure)
+		unusedLease := failure.Lease
+		if response.ValidForMillis == 0 {
+			// A server that was too late to renew the grant leaves it held.
+			unusedLease = cmp.Or(unusedLease, response.Lease)
+		}
+		if unusedLease != "" {
 			// No attempt has returned this grant, so it has no holder. If this call fails, it expires.
-			_ = c.call(ctx, request{method: "DELETE", target: buildPath("leases", failure.Lease)}, &struct{}{})
+			_ = c.call(ctx, request{method: "DELETE", target: buildPath("leases", unusedLease)}, &struct{}{})
 		}
 		// After the deadline, a request with wait_id leaves the queue.
 		if failure.WaitID != "" {

@@ -60,7 +60,9 @@ class Hold(ABC):
         self._released = False
         self._deadline = compute_deadline(first_send_time, grant)
         if grant["valid_for_ms"] == 0:
-            raise TenureError("stale_token", f"the grant of {description} ended before its response")
+            error = TenureError("stale_token", f"the grant of {description} had no time left in its response")
+            error.lease = grant.get("lease")  # A server that was too late to renew the grant leaves it held.
+            raise error
         # A wait or a retry can consume the period before the holder has started.
         while self._deadline - read_clock() < ttl / 2:
             self._deadline = self._renew_lease(None)
