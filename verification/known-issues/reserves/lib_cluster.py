@@ -1,0 +1,1 @@
+../lib/lib_cluster.py
