@@ -150,15 +150,16 @@ class DataCommandsTest {
   @Test
   void movesJobWhoseWorkersHaveExited() throws Exception {
     client.put("{mail}/queue/2", "bad");
-    commands.runCommand(0, "put {mail}/queue/1 later --delay 1h");
+    commands.runCommand(0, "put {mail}/queue/3 later --delay 1h");
     String claim =
         "claim {mail}/queue/ --ttl 1s --wait 30s --max-attempts 2 --dead-letter {mail}/dead/";
     assertThat(runJson(claim).get("attempt").asLong()).isOne();
     assertThat(runJson(claim).get("attempt").asLong()).isEqualTo(2);
-    commands.runCommand(0, "txn --delay {mail}/queue/1 3s");
+    waitUntil(() -> client.getLockInfo("{mail}/queue/2").isEmpty());
+    commands.runCommand(0, "txn --delay {mail}/queue/3 3s");
     assertThat(runJson(claim).get("value").asText()).isEqualTo("later");
     assertThat(commands.runCommand(0, "scan {mail}/"))
-        .isEqualTo("{mail}/dead/2\tbad\n{mail}/queue/1\tlater");
+        .isEqualTo("{mail}/dead/2\tbad\n{mail}/queue/3\tlater");
     assertThat(commands.runCommand(2, "claim {mail}/queue/ --max-attempts 2"))
         .contains("--dead-letter");
   }

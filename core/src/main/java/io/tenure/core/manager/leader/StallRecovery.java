@@ -47,11 +47,15 @@ final class StallRecovery {
     /** Since when the current primary has reported it without interruption. */
     long reportedSinceNanos;
 
+    /** The last evaluation at which no other member could be promoted. */
+    long withoutSuccessorNanos;
+
     long lastReportNanos;
     boolean promotionPending;
 
     Stall(long startNanos) {
       this.startNanos = startNanos;
+      this.withoutSuccessorNanos = startNanos;
     }
   }
 
@@ -87,9 +91,11 @@ final class StallRecovery {
     stallsByPartition.forEach(
         (partition, stall) -> {
           PartitionConfig config = state.getConfig(partition);
-          if (isPromotionDue(config, stall)) {
-            findSuccessor(config, stall)
-                .ifPresent(successor -> submitPromotion(config, stall, successor));
+          Optional<Member> successor = findSuccessor(config, stall);
+          if (successor.isEmpty()) {
+            stall.withoutSuccessorNanos = nowNanos;
+          } else if (isPromotionDue(config, stall)) {
+            submitPromotion(config, stall, successor.get());
           }
         });
   }
@@ -114,6 +120,8 @@ final class StallRecovery {
   private boolean isPromotionDue(PartitionConfig config, Stall stall) {
     if (stall.lastReportNanos < evaluationNanos
         || stall.promotionPending
+        // The members that have just returned may have been the cause.
+        || evaluationNanos - stall.withoutSuccessorNanos < CONFIRMATION_NANOS
         || links.isInGracePeriod()) {
       return false;
     }
