@@ -14,7 +14,7 @@ This was the rest of [a bug that a model tester of `lock run` found](lock_run_ch
 | Cost | None | A stop at each signal, fork and exec |
 
 The namespace ended the late child in one run as root. The tracer was chosen, because the namespace's changes are silent and common in scheduled jobs, whereas a debugger and `sudo` fail at once. `--no-trace` restores both.
-That `sudo` fails is the fix for the other user: no unprivileged process can end what it starts.
+That `sudo` failed was meant as the fix for the other user: no unprivileged process can end what it starts. It broke working commands, so [such programs are now detached](test_of_ages_health_history_and_tracing.md#lock-run).
 
 **Design.** `CommandRunner`, a small JVM, replaces the shell as the command's parent, since Yama lets only an ancestor attach. It is the target of a [kill pipe](lock_run_command_survives_two_kills.md), so it dies with the two supervisors, and its death kills the tracees.
 It leaves the caller's session, because a tracer that Ctrl-Z stopped would hold up every signal. The client cannot be the tracer: a pause of it would stop the command at its next fork, and its death would allow no grace period.

@@ -100,6 +100,13 @@ public final class Libc {
     call("ptrace", request, pid, 0, data);
   }
 
+  public static boolean hasExtendedAttribute(Path file, String name) {
+    try (Arena arena = Arena.ofConfined()) {
+      long pathAddress = arena.allocateFrom(file.toString()).address();
+      return call("getxattr", pathAddress, arena.allocateFrom(name).address(), 0, 0) >= 0;
+    }
+  }
+
   /** Returns the session of the process {@code pid}, or -1 if it does not exist. */
   public static int getSessionId(long pid) {
     return call("getsid", pid);

@@ -53,12 +53,12 @@ final class LockRunCommand extends ClientCommand implements RawArguments {
 
   @Mixin AcquireArguments acquisition;
 
-  /** Tracing costs a debugger and, unless as root, sudo. See journal/lock-run.md. */
+  /** A traced command cannot use ptrace itself. See journal/lock-run.md. */
   @Option(
       names = "--no-trace",
       description =
-          "Do not trace the command, so that it can use sudo or a debugger. A descendant may then"
-              + " outlive the lock.")
+          "Do not trace the command, so that it can use a debugger or LeakSanitizer. A descendant"
+              + " may then outlive the lock.")
   boolean untraced;
 
   @Mixin LockModeArguments mode;

@@ -3,8 +3,7 @@ package io.tenure.cli.data;
 import io.tenure.cli.common.Libc;
 import io.tenure.cli.common.PlainText;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.function.IntConsumer;
@@ -12,10 +11,11 @@ import java.util.function.IntConsumer;
 /**
  * Makes the kernel kill a process and all its descendants, present and future, when this thread
  * exits. It traces no system call: a tracee stops only at a signal, a fork or an exec, and is
- * resumed unchanged. One thread must call both methods.
+ * resumed unchanged. {@link PrivilegedPrograms} are detached. One thread must call both methods.
  */
 final class ProcessTracer {
   private static final int PTRACE_CONT = 7;
+  private static final int PTRACE_DETACH = 17;
   private static final int PTRACE_SEIZE = 0x4206;
   private static final int PTRACE_LISTEN = 0x4208;
 
@@ -28,9 +28,6 @@ final class ProcessTracer {
 
   /** SIGSTOP, SIGTSTP, SIGTTIN and SIGTTOU. */
   private static final Set<Integer> STOP_SIGNALS = Set.of(19, 20, 21, 22);
-
-  private static final int S_ISUID = 04000;
-  private static final int S_ISGID = 02000;
 
   private ProcessTracer() {}
 
@@ -55,38 +52,33 @@ final class ProcessTracer {
   }
 
   private static void resumeTracee(int pid, int traceEvent, int signal) {
-    if (traceEvent == PTRACE_EVENT_EXEC) {
-      warnOfLostPrivileges(pid);
-    }
-    if (traceEvent == PTRACE_EVENT_STOP && STOP_SIGNALS.contains(signal)) {
+    if (traceEvent == PTRACE_EVENT_EXEC && tryRestorePrivileges(pid)) {
+      Libc.traceProcess(PTRACE_DETACH, pid, 0);
+    } else if (traceEvent == PTRACE_EVENT_STOP && STOP_SIGNALS.contains(signal)) {
       Libc.traceProcess(PTRACE_LISTEN, pid, 0); // It stays stopped until SIGCONT.
     } else {
       Libc.traceProcess(PTRACE_CONT, pid, traceEvent == 0 ? signal : 0);
     }
   }
 
-  /** Under an unprivileged tracer, the kernel ignores the set-user-ID and set-group-ID bits. */
-  private static void warnOfLostPrivileges(int pid) {
+  /** Returns whether {@code pid} must be detached, so that its program gets its privileges. */
+  private static boolean tryRestorePrivileges(int pid) {
     Path process = Path.of("/proc", Integer.toString(pid));
-    Path program = process.resolve("exe");
     try {
-      int mode = (int) Files.getAttribute(program, "unix:mode");
-      if (((mode & S_ISUID) != 0 && !runsAsOwner(process, "Uid:", program, "unix:uid"))
-          || ((mode & S_ISGID) != 0 && !runsAsOwner(process, "Gid:", program, "unix:gid"))) {
-        System.err.printf(
-            "warning: %s runs without its privileges, so that it can be ended with the lock; pass"
-                + " --no-trace to 'lock run' to keep them%n",
-            PlainText.escapeText(Files.readSymbolicLink(program).toString()));
+      if (!PrivilegedPrograms.hasLostPrivileges(process)) {
+        return false;
       }
-    } catch (IOException _) {
-      // The process was killed, or its program is not readable.
+      PrivilegedPrograms.prepareSecondExec(process);
+      return true;
+    } catch (IOException exception) {
+      // An execute-only program denies access to its process, but so does any other user's.
+      if (!(exception instanceof NoSuchFileException) && PrivilegedPrograms.hasOwnIds(process)) {
+        System.err.printf(
+            "warning: process %d runs without the privileges that its program may have (%s); pass"
+                + " --no-trace to 'lock run' to keep them%n",
+            pid, PlainText.escapeText(exception.toString()));
+      }
+      return false;
     }
-  }
-
-  private static boolean runsAsOwner(Path process, String field, Path program, String attribute)
-      throws IOException {
-    String owner = Integer.toUnsignedString((int) Files.getAttribute(program, attribute));
-    return Files.readAllLines(process.resolve("status"), StandardCharsets.ISO_8859_1).stream()
-        .anyMatch(line -> line.startsWith(field) && line.split("\t", -1)[2].equals(owner));
   }
 }

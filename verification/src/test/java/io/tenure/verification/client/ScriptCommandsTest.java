@@ -2,6 +2,7 @@ package io.tenure.verification.client;
 
 import static io.tenure.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tenure.client.LeaseOptions;
 import io.tenure.client.LockOptions;
@@ -352,6 +353,39 @@ class ScriptCommandsTest {
 
     sendSignal("CONT", commandPid);
     assertThat(run.waitFor()).isEqualTo(9);
+  }
+
+  /** Without CAP_SYS_PTRACE and CAP_SETUID, root is as unprivileged a tracer as any other user. */
+  @ParameterizedTest
+  @CsvSource({"4755,-u", "2755,-g"})
+  void grantsPrivilegesOfSetIdProgram(String mode, String idOption) throws Exception {
+    assumeTrue(Files.getAttribute(directory, "unix:uid").equals(0), "chown needs root");
+    Path program = Files.copy(Path.of("/usr/bin/env"), directory.resolve("env-" + mode));
+    Files.setAttribute(program, "unix:uid", 1234);
+    Files.setAttribute(program, "unix:gid", 1234);
+    Files.setAttribute(program, "unix:mode", Integer.parseInt(mode, 8));
+    ProcessBuilder builder =
+        commands.createCommand(
+            "lock run set-id-%s -- sh -c".formatted(mode),
+            "%1$s id %2$s; TARGET='a b' %1$s printenv TARGET; exec %1$s sh -c 'exit 9'"
+                .formatted(program, idOption));
+    builder.command().addAll(0, List.of("setpriv", "--bounding-set", "-sys_ptrace,-setuid"));
+
+    Process run = commands.startProcess(builder);
+
+    assertThat(run.inputReader().lines()).containsExactly("1234", "a b");
+    assertThat(run.waitFor()).isEqualTo(9);
+  }
+
+  /** Root lacks CAP_SYS_PTRACE in most containers, and then cannot inspect such a process. */
+  @Test
+  void printsNoWarningForCommandThatChangesItsUser() throws Exception {
+    assumeTrue(Files.getAttribute(directory, "unix:uid").equals(0), "setuid needs root");
+    ProcessBuilder builder =
+        commands.createCommand("lock run other-user -- setpriv --reuid 65534 env id -u");
+    builder.command().addAll(0, List.of("setpriv", "--bounding-set", "-sys_ptrace"));
+
+    assertThat(commands.startProcess(builder).inputReader().lines()).containsExactly("65534");
   }
 
   @Test
