@@ -67,3 +67,12 @@ My first version stated the whole period to every request. An HTTP caller that c
 | The script in which a lock ends 15 s late after a freeze and a failover | It is granted at the first attempt, a second after its period |
 | The script in which a TTL ends 15 s late after four freezes | 0.1 s late |
 | The script in which a learner is paused as it joins | It joins in 3 of 3 attempts, and the lock is 0.16 s late. On the shared clock it joins in 2 of 6, because a queued commit index could lower its time |
+| 13,000 new seeds of `7ba60ccc` and 5,000 of `66420bdc`, nine in ten on ages | No failure about time. Of nine other failures, seven concerned the history floor, one placement, and one [the reference log](weakened_checks.md#the-reference-log-after-a-forced-recovery) |
+| A rolling upgrade from 0.2.0 on real processes, with ages from its finalization on | Passes |
+
+## Why they are off
+
+Ages replace safety-critical code, so they become the default only after a campaign of 74,000 new seeds. That has not run yet.
+Commit `490f8df8` turns them on, rewrites the documentation and removes the two known issues. `38ae4ad3` reverts it, so reverting that one applies it again.
+
+Once no cluster has feature level 2, the shared clock can go: `FollowerClock`, `SecondaryClock`, `AppendSample`, `TtlConfirmations`, `MissedTimeSweeper`, `Append.TimeOrder`, the time proofs in `Primary`, and the lowering in `ReplicaLog`.
