@@ -19,8 +19,9 @@ The first version skipped a closing client, on the wrong guess that its connecti
 The request later got 200 with both locks while one was free, and the other stayed held for its period. The cancellation now finds a waiter by its secret too, and ends that lease.
 An acquisition with a `unique_secret` fails when it loses a lease, since starting again would undo the cancellation.
 
-**A short wait that met a failover left its lock held for the whole period.** Each run with killed nodes had one response with `valid_for_ms` 0; in the one examined, the feed showed the grant live for another 20 s.
-By the code, a server does not renew a grant over 3 s after the end of its wait, and then states no time. Python and Go took that for an ended grant. They now delete its lease.
+**A grant without time left stayed held for its whole period.** Each run with faults had one response with `valid_for_ms` 0; in the one examined, the feed showed the grant live for another 20 s.
+By the code, a server does not renew a grant over 3 s after the end of its wait, counted from a lower bound of the request's arrival, and then states no time. That cause is not confirmed:
+the first guess was a failover, but one case came before or within a second of the first kill, on an overloaded machine. Python and Go took the response for an ended grant. They now delete its lease.
 
 Two behaviors were only undocumented: `retryLater` delays a job that was submitted again, and releasing one lock of a set by its token does not end the holder's `LockSet`.
 
@@ -28,11 +29,12 @@ Two behaviors were only undocumented: `retryLater` delays a job that was submitt
 
 | Tried | Checked |
 | --- | --- |
-| 16 Python threads through a proxy that drops 4% of replies, for 25 s, and for 50 s with three nodes killed in turn | Held weights, no lock left, the total of 2,425 bounded transfers, each of 851 jobs finished once or dead, rising attempts, no early claim |
+| 16 Python threads through a proxy that drops 4% of replies, for 25 s, and for 50 s with three kills of a node | Held weights, no lock left, the total of 2,425 bounded transfers, each of 851 jobs finished once or dead, rising attempts, no early claim |
+| The same for 48 s after the fixes, with two kills of all nodes | The same, with 1,442 transfers and 448 jobs |
 | 300 cancellations of a set in Java, also through a gateway, and 200 deadlines in Go; interruption, close, revocation | No lock left |
 | 10,000 shared holders; sets of 128; reads of 4 MiB; 500 pipelined gets of 60 KB | Listings, snapshots and results are complete |
 | A continuous backup restored to 5 partitions, and its backup to 3, with job keys of 1,024 bytes | Attempts and delays continue |
 | The command line of 0.2.0 on a new cluster; the new one on 0.2.0 and at feature level 2 | The feed omits only shared grants; refusals are immediate |
 | Roles with partial prefixes | No get, dead letter, job row or other principal's set is reachable |
 
-Not tried: slow links, a restart of all nodes during a call, forced recovery, and a full disk.
+Not tried: slow links, forced recovery, and a full disk.
