@@ -36,8 +36,9 @@ class AdapterProcess:
         return response["result"]
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture(scope="module")
 def cluster():
+    """Each module has its own, because a test may leave servers dead."""
     with TemporaryDirectory() as directory, run_cluster(Path(directory)) as cluster:
         yield cluster
 
