@@ -81,7 +81,13 @@ on these machines, and still 5 to 9 s without `AlwaysPreTouch`, so that option s
 
 ## 150 nodes
 
-[The figures](../docs/performance.md#fleet) are from one preload, of under six minutes. In the cold start, the calls that timed out were mostly on the node of the hottest partition,
+| At 049aa906, p50 / p99 in the median second, ms | Get | Put | Feed lag p99 | Failed calls / leases lost |
+| --- | --- | --- | --- | --- |
+| Floor without confirmed reads | 6.6 / 44 | 20.5 / 79 | | |
+| First 30 s | 181 / 3,908 | 210 / 5,554 | 11,174 | 7 / 134 |
+| Ten calm minutes, with 3,478 evictions and 4,478 handovers | 17.3 / 102 | 36.1 / 125 | 206 | 0 / 9 |
+
+These figures and [those of the faults](../docs/performance.md#fleet) are from one preload, of under six minutes. In the cold start, the calls that timed out were mostly on the node of the hottest partition,
 which has 13,700 calls/s. Why renewals waited there, although they have priority, is not known; nor why 14 leases were lost with the manager leader's machine.
 A second cold start of the clients, on warm gateways and nodes, failed nothing. The full disk refused puts until its primaries were handed over.
 

@@ -38,7 +38,7 @@ def get_unix_seconds(row: Row) -> float:
 
 
 def format_window(name: str, rows: list[Row], samples: list[Sample], calm_put_p99: float, partition_count: int) -> tuple[object, ...]:
-    """A percentile is the median over the window's seconds, and the stall is its longest request."""
+    """The rate and each percentile are medians over the window's seconds, and the stall is its longest request."""
     start_time = get_unix_seconds(rows[0])
     samples = [sample for sample in samples if 0 < sample["time"] - start_time <= len(rows)]
 
@@ -56,7 +56,7 @@ def format_window(name: str, rows: list[Row], samples: list[Sample], calm_put_p9
     degraded_counts = [sample["degraded_partitions"] for sample in samples if "degraded_partitions" in sample]
     # Five seconds in a row keep a single slow second from counting as a disturbance.
     slow_times = [get_unix_seconds(row) + 3 for index, row in enumerate(rows[:-4]) if get_median(rows[index : index + 5], "put_p99_ms") > 2 * calm_put_p99]
-    return (name, sum_column("operations") // len(rows), *(f"{get_median(rows, f'{kind}_p50_ms'):.1f} / {get_median(rows, f'{kind}_p99_ms'):.0f}" for kind in ("get", "put")),
+    return (name, round(get_median(rows, "operations")), *(f"{get_median(rows, f'{kind}_p50_ms'):.1f} / {get_median(rows, f'{kind}_p99_ms'):.0f}" for kind in ("get", "put")),
             f"{get_median(rows, 'feed_lag_p99_ms'):.0f}", f"{stall:.0f}", sum_column("failures"), sum_column("leases_lost"), sum_column("connections_reopened"),
             " / ".join(str(sum_counter(counter)) for counter in MEMBERSHIP_COUNTERS), sum_counter("overload_refusals"),
             sum_counter("disk_read_mib") // len(rows), format_end(slow_times),
