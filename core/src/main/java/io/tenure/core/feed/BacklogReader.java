@@ -5,6 +5,7 @@ import io.tenure.core.NodeContext;
 import io.tenure.core.admission.LoopScheduler;
 import io.tenure.core.admission.WorkClass;
 import io.tenure.core.store.LogStore;
+import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.log.LogRecord;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -80,6 +81,15 @@ final class BacklogReader {
       subscription.stream.backlog.add(subscription);
       scheduleReads(subscription.stream);
     }
+  }
+
+  /** Tells the reader that no change follows {@code afterIndex}, up to {@code end}. */
+  void sendProgress(Subscription subscription, long afterIndex, LogPosition end) {
+    encoder.sendRecords(
+        List.of(
+            FrameEncoder.RecordRun.createEmpty(
+                subscription.feed.partition, afterIndex, end.index(), end.primaryEpoch())),
+        List.of(subscription.stream));
   }
 
   private boolean tryAdvanceWithoutRead(Subscription subscription) {

@@ -1,9 +1,11 @@
 package io.tenure.core.feed;
 
 import io.tenure.protocol.feed.FeedNotice;
+import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.log.LogRecord;
 import io.tenure.protocol.map.ClusterMap;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What replication offers to the feed. Records up to the applied index can be read from the {@code
@@ -35,6 +37,9 @@ public interface CommittedLogs {
 
   /** Returns the first index that the feed promises (R23), or 0 below feature level 3. */
   long getHistoryFloor(int partition);
+
+  /** Returns the last of the records without changes that follow {@code position}, if known. */
+  @Nullable LogPosition findChangelessEnd(int partition, LogPosition position);
 
   /** Notes that a reader needs a record at or above the floor that this node's replica lacks. */
   void requestFloorReview(int partition);

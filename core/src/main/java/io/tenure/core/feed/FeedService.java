@@ -391,11 +391,17 @@ public final class FeedService implements Acceptor.Service, CommittedLogs.Listen
         return false;
       }
       pendingPartitions.clear(request.partition());
+      FeedSubscribe served = history.skipChangelessRecords(request);
+      // Only the search for the earliest record subscribes to an empty range.
+      boolean earliestSearch = request.lastIndex() == request.afterIndex();
       Subscription subscription =
-          subscriptions.addSubscription(stream, request, context.loop().getNanos());
+          subscriptions.addSubscription(stream, served, earliestSearch, context.loop().getNanos());
       if (subscription != null) {
         stream.backlogRecordCount +=
-            logs.getAppliedIndex(request.partition()) - request.afterIndex();
+            logs.getAppliedIndex(request.partition()) - served.afterIndex();
+        if (served.afterIndex() > request.afterIndex()) {
+          backlog.sendProgress(subscription, request.afterIndex(), served.lastRecord());
+        }
         backlog.catchUp(subscription);
       }
       return !stream.requests.isEmpty();

@@ -2,10 +2,13 @@ package io.tenure.core.feed;
 
 import io.tenure.core.store.LogStore;
 import io.tenure.protocol.feed.FeedNotice;
+import io.tenure.protocol.feed.FeedSubscribe;
+import io.tenure.protocol.feed.LagRequest;
 import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.log.LogRecord;
 import io.tenure.protocol.map.PartitionConfig;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether this node's replica may serve a position, for feed readers and watches alike
@@ -27,6 +30,48 @@ final class HistoryChecks {
    */
   FeedNotice answerRequest(int partition, long afterIndex) {
     return answerRequest(partition, afterIndex, /* earliestSearch= */ false);
+  }
+
+  /**
+   * Returns {@code request}, moved past the records without changes that follow its position if
+   * this replica lacks the first of them. The reader must be sent that progress.
+   */
+  FeedSubscribe skipChangelessRecords(FeedSubscribe request) {
+    int partition = request.partition();
+    LogPosition end = findSkipTarget(partition, request.afterIndex(), request.lastRecord());
+    if (end != null
+        && request.lastIndex() != FeedSubscribe.UNBOUNDED
+        && request.lastIndex() < end.index()) {
+      LogPosition bound = new LogPosition(0, request.lastIndex());
+      end =
+          bound.index() > request.afterIndex() && logs.findChangelessEnd(partition, bound) != null
+              ? bound
+              : null;
+    }
+    return end == null
+        ? request
+        : new FeedSubscribe(partition, end.index(), request.lastIndex(), end);
+  }
+
+  /** Like {@link #skipChangelessRecords(FeedSubscribe)}, for a lag request. */
+  LagRequest skipChangelessRecords(LagRequest request) {
+    LogPosition end =
+        findSkipTarget(request.partition(), request.afterIndex(), request.lastRecord());
+    return end == null
+        ? request
+        : new LagRequest(request.partition(), end.index(), request.exactAge(), end);
+  }
+
+  /** A reader that is inside a record, or in a replaced generation, skips nothing. */
+  private @Nullable LogPosition findSkipTarget(
+      int partition, long afterIndex, LogPosition lastRecord) {
+    PartitionConfig config = logs.getMap().findConfig(partition);
+    return config != null
+            && afterIndex >= config.generationIndex()
+            && afterIndex == lastRecord.index()
+            && afterIndex < store.getFirstIndex(partition) - 1
+        ? logs.findChangelessEnd(partition, lastRecord)
+        : null;
   }
 
   /** Like {@link #answerRequest}, for a reader that searches for the earliest record. */

@@ -64,7 +64,10 @@ final class LagResponder {
 
   private void measureLag(LagRequest request, LagReply.Status status) {
     int partition = request.partition();
-    long afterIndex = Math.max(request.afterIndex(), store.getFirstIndex(partition) - 1);
+    long afterIndex =
+        Math.max(
+            history.skipChangelessRecords(request).afterIndex(),
+            store.getFirstIndex(partition) - 1);
     long appliedIndex = logs.getAppliedIndex(partition);
     long recordCount =
         logs.isCurrent(partition) && afterIndex < appliedIndex
@@ -107,8 +110,9 @@ final class LagResponder {
     if (request.afterIndex() < config.generationIndex()) {
       return LagReply.Status.HISTORY_REPLACED;
     }
-    if (request.afterIndex() < store.getFirstIndex(partition) - 1) {
-      return history.awaitsRepair(partition, request.afterIndex())
+    long afterIndex = history.skipChangelessRecords(request).afterIndex();
+    if (afterIndex < store.getFirstIndex(partition) - 1) {
+      return history.awaitsRepair(partition, afterIndex)
           ? LagReply.Status.NOT_CURRENT
           : LagReply.Status.HISTORY_MISSING;
     }

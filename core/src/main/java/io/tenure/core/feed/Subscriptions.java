@@ -38,11 +38,11 @@ final class Subscriptions {
   }
 
   /** Answers {@code request}, and returns the subscription unless it is refused. */
-  @Nullable Subscription addSubscription(FeedStream stream, FeedSubscribe request, long nowNanos) {
+  @Nullable Subscription addSubscription(
+      FeedStream stream, FeedSubscribe request, boolean earliestSearch, long nowNanos) {
     int partition = request.partition();
-    // Only the search for the earliest record subscribes to an empty range.
     FeedNotice answer =
-        request.lastIndex() == request.afterIndex()
+        earliestSearch
             ? history.answerEarliestSearch(partition, request.afterIndex())
             : history.answerRequest(partition, request.afterIndex());
     stream.addNotice(answer);

@@ -14,6 +14,7 @@ import io.tenure.protocol.feed.WatchNotice;
 import io.tenure.protocol.feed.WatchOpen;
 import io.tenure.protocol.feed.WatchPush;
 import io.tenure.protocol.feed.WatchRefusal;
+import io.tenure.protocol.log.LogPosition;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.Connection;
 import io.tenure.runtime.MalformedDataException;
@@ -86,13 +87,19 @@ public final class WatchSession {
           });
       return;
     }
-    FeedNotice answer = service.answerRequest(subscription);
+    FeedSubscribe served = service.history.skipChangelessRecords(subscription);
+    FeedNotice answer = service.answerRequest(served);
     sendFrame(new WatchNotice(streamId, answer));
     if (answer.kind() == FeedNotice.Kind.SUBSCRIBED) {
       memory.charge(byteCount);
-      Watch watch = new Watch(this, request, subscription, service.getOrCreatePartition(partition));
+      Watch watch = new Watch(this, request, served, service.getOrCreatePartition(partition));
       watchesByStreamId.put(streamId, watch);
-      watch.partition.addWatch(watch, subscription.lastRecord());
+      LogPosition start = served.lastRecord();
+      if (served.afterIndex() > subscription.afterIndex()) {
+        watch.partition.queuePush(
+            watch, WatchGroup.Changes.createEmpty(start.index(), start.primaryEpoch()), 1);
+      }
+      watch.partition.addWatch(watch, start);
     }
   }
 

@@ -343,6 +343,14 @@ public final class Replicas implements CommittedLogs {
   }
 
   @Override
+  public @Nullable LogPosition findChangelessEnd(int partition, LogPosition position) {
+    Replica replica = replicasByPartition[partition];
+    return replica == null || replica.getTransfer().hasLostState()
+        ? null
+        : replica.getLog().getState().findChangelessEnd(position);
+  }
+
+  @Override
   public void requestFloorReview(int partition) {
     getReplica(partition).getTransfer().requestFloorReview();
   }

@@ -6,6 +6,7 @@ import io.tenure.protocol.log.LogRecord;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** One replica's keys, leases, locks and request ids. */
 public interface PartitionState {
@@ -22,6 +23,9 @@ public interface PartitionState {
 
   /** Returns the highest history floor of the applied records, or 0 (R23). */
   long getHistoryFloor();
+
+  /** Returns the last of the records without changes that follow {@code position}, if known. */
+  @Nullable LogPosition findChangelessEnd(LogPosition position);
 
   /**
    * Applies the next committed record, of any kind. On the primary it also answers the call that

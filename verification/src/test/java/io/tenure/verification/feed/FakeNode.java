@@ -13,6 +13,7 @@ import io.tenure.protocol.feed.FeedNotice;
 import io.tenure.protocol.handshake.Acceptor;
 import io.tenure.protocol.handshake.Hello;
 import io.tenure.protocol.handshake.Refusal;
+import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.log.LogRecord;
 import io.tenure.protocol.map.ClusterMap;
 import io.tenure.protocol.map.MapRequest;
@@ -206,6 +207,11 @@ final class FakeNode implements CommittedLogs {
   @Override
   public long getHistoryFloor(int partition) {
     return 0;
+  }
+
+  @Override
+  public @Nullable LogPosition findChangelessEnd(int partition, LogPosition position) {
+    return null;
   }
 
   @Override

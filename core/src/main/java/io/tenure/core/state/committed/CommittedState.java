@@ -91,11 +91,14 @@ public final class CommittedState {
               .formatted(keyspace.partition(), index, header.appliedIndex));
     }
     long previousDirtyBytes = rows.getDirtyBytes();
+    header.historyFloor = Math.max(header.historyFloor, record.findHistoryFloor());
+    if (record.getKind() != LogRecord.Kind.EFFECTS && header.historyFloor > 0) {
+      header.changelessRuns.addRecord(record, header.appliedPrimaryEpoch, header.historyFloor);
+    }
     advancePosition(record.getPrimaryEpoch(), index, record.getTimeMicros());
     if (record.getKind() == LogRecord.Kind.AGES_START) {
       header.agesIndex = index;
     }
-    header.historyFloor = Math.max(header.historyFloor, record.findHistoryFloor());
     long firstDeadlineMicros =
         record.getKind() == LogRecord.Kind.EFFECTS
             ? applyBody(record.openBody(), index, account)

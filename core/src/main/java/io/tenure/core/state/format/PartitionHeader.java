@@ -4,6 +4,7 @@ import io.tenure.protocol.request.CallOrigin;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
 import io.tenure.runtime.Extensions;
+import java.util.Objects;
 
 /** The scalar part of a partition's committed state. */
 public final class PartitionHeader {
@@ -15,6 +16,7 @@ public final class PartitionHeader {
 
   private static final int AGES_INDEX_TAG = 1;
   private static final int HISTORY_FLOOR_TAG = 10;
+  private static final int CHANGELESS_RUNS_TAG = 11;
 
   public long appliedPrimaryEpoch;
   public long appliedIndex;
@@ -37,6 +39,9 @@ public final class PartitionHeader {
   /** The first index that the feed promises, or 0 until a record has set it (R23). */
   public long historyFloor;
 
+  /** Empty while {@link #historyFloor} is 0. */
+  public ChangelessRuns changelessRuns = new ChangelessRuns();
+
   public byte[] toByteArray() {
     ByteWriter writer = new ByteWriter();
     writer.writeVarLong(appliedPrimaryEpoch);
@@ -51,6 +56,11 @@ public final class PartitionHeader {
     ByteWriter extensions = new ByteWriter(16);
     Extensions.writeVarLong(extensions, AGES_INDEX_TAG, agesIndex);
     Extensions.writeVarLong(extensions, HISTORY_FLOOR_TAG, historyFloor);
+    Extensions.writeValue(
+        extensions,
+        CHANGELESS_RUNS_TAG,
+        changelessRuns.isEmpty() ? null : changelessRuns,
+        ChangelessRuns::encode);
     if (extensions.getSize() > 0) {
       writer.writeByte(EXTENSIONS_MARKER);
       writer.writeBytes(extensions.toByteArray());
@@ -75,6 +85,10 @@ public final class PartitionHeader {
       Extensions extensions = Extensions.decode(new ByteReader(reader.readBytes()));
       agesIndex = extensions.getVarLong(AGES_INDEX_TAG);
       historyFloor = extensions.getVarLong(HISTORY_FLOOR_TAG);
+      changelessRuns =
+          Objects.requireNonNullElseGet(
+              extensions.findValue(CHANGELESS_RUNS_TAG, ChangelessRuns::decode),
+              ChangelessRuns::new);
     }
   }
 }

@@ -79,6 +79,11 @@ final class ReplicaState implements PartitionState {
   }
 
   @Override
+  public @Nullable LogPosition findChangelessEnd(LogPosition position) {
+    return committed.header.changelessRuns.findEnd(position);
+  }
+
+  @Override
   public void applyRecord(LogRecord record) {
     long firstDeadlineMicros =
         committed.applyRecord(

@@ -6,6 +6,7 @@ import java.util.List;
 final class HistoryVariants {
   private static final String FLOOR = "verification.simulator.HistoryFloorTest.";
   private static final String DELETION = "verification.simulator.HistoryDeletionTest.";
+  private static final String IDLE = "verification.simulator.scenario.IdleCursorTest.";
 
   private HistoryVariants() {}
 
@@ -18,6 +19,15 @@ final class HistoryVariants {
                 "core.state.format.PartitionHeader",
                 "Extensions.writeVarLong(extensions, HISTORY_FLOOR_TAG, historyFloor);",
                 ""),
+        new BrokenVariant(
+                "Records without changes expire a cursor", IDLE + "resumesAfterThreeRetentions")
+            .replaceSource(
+                "core.feed.HistoryChecks",
+                "? logs.findChangelessEnd(partition, lastRecord)",
+                "? null"),
+        new BrokenVariant(
+                "Snapshot lacks the runs without changes", IDLE + "resumesOnRebuiltReplicas")
+            .replaceSource("core.state.format.PartitionHeader", "changelessRuns.isEmpty()", "true"),
         new BrokenVariant(
                 "Uncommitted floor confirms a deletion",
                 DELETION + "keepsUnassignedLogUntilRaisedFloorHasCommitted")
