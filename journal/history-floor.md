@@ -41,6 +41,21 @@ The managers now keep their check for a partition until it has a floor.
 
 **Idle partitions.** A floor record expires too, and would cause the next one, for ever and once for each write before the idle time. A raise that passes every other record now passes the trailing floor records and itself.
 
+## A caught-up cursor expired
+
+That rule for idle partitions gave a wrong answer, which a model tester found. With the last change at index 4, the floor record 5 sets the floor to 6. A cursor at 4 had missed nothing, but got `CURSOR_EXPIRED` once no member had record 5:
+after one more retention, or within seconds on rebuilt replicas. No seed saw it, because `FeedMatchesLog` excuses every expiry below the floor.
+
+| Option | Result |
+| --- | --- |
+| Keep the floor before the trailing floor records | Rejected by reasoning: they are then promised, so their trim is a gap, or their file stays for ever |
+| Store the last change's index with the floor | Rejected by reasoning: it cannot tell a cursor that a recovery has lost (R7), and a later change overwrites it while the floor is still below that change |
+| Let the client skip, by a field of the notice | Clients of 0.2.0 would still expire |
+| List in the header the positions that records without changes follow, with epochs | Chosen. The replica sends an empty range, which every client already accepts. A put executes one more comparison |
+
+An exact list would grow with each floor record of a busy partition, so it has 16 entries. The oldest stays because the floor reaches it next, and the newest because an idle partition's last change is among them.
+It also covers scrubs and epoch starts, whose deletion expires a caught-up cursor at feature level 2. `IdleCursorTest` has the scenarios.
+
 ## Keeping the log through a snapshot
 
 The archive could already hold ranges before a gap, after a lost file. The journal cannot. Holding detached runs there was rejected: the archive orders files by id, so a late run would override copied history.
