@@ -19,6 +19,8 @@ A wrong guess: on ages, an acquisition on an existing lease states the whole per
 - **A busy node that sends but receives nothing** paused a partition for 14.6 s, against 2.7 s if it was not busy.
 - **The floor of an idle partition** passed its own record, and so the cursor of a reader that had every change. With a retention of 60 s, a cursor expired 11 s after it was saved, once two replicas were rebuilt. Feature level 2 resumed it.
 
+At commit e4735dab the first case commits 590 puts a minute, and the second pauses for 3.7 s. Beside a hung node, one whose loop runs once in 0.9 s still holds three partitions at 66 puts a minute.
+
 ## lock run
 
 Exit codes, signals, job control on a terminal, an `exec` from a second thread, a Go program, a JVM and a nested `lock run` behaved as before. Tracing changed these:
