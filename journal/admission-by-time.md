@@ -1,0 +1,93 @@
+# Admission by time
+
+## Problem
+
+[Admission](admission.md) counted bytes. A window starts at 4 MiB, or 30,000 gets, and a node cannot see what waits in its sockets. The client refused only new calls, and sent the oldest first.
+Six nodes on one CPU at five times their capacity refused nothing for 5 s. Their p99 then rose to 19 s, and was 30 s fifteen seconds after the load had ended (`bench/saturation`, one run on a busy machine).
+
+A prototype halved a client's window after each late round trip and shed calls that were 400 ms old. It bounded the p99 at 0.9 s with a target of 100 ms, and at 1.9 s with 250 ms, where goodput was 16,600 a second against 9,900.
+But it refused up to 11% of the calls at capacity, and 34,000 to 122,000 in a start that 0.2.0 absorbed.
+
+## Decision
+
+Lowering a window refuses nothing, so it happens early. Shedding loses calls, so it happens late, and only in the client, where it costs the node nothing. A queue can form in four places:
+
+| Where calls wait | Who sees it | Mechanism |
+| --- | --- | --- |
+| The node's queues | The node | `CreditWindow` falls while a caller's calls wait 200 ms, down to one call. Clients of 0.2.0 obey it |
+| A client's socket | The client | `DelayWindow`, by Little's law, after 100 ms in which every response was late |
+| A gateway's connection to a node | The gateway, by its probes | `ChannelWindow` lowers the credits that it forwards |
+| The client's own event loop | The client | `StartDelayShedder` |
+
+`LoadShedder` needs all of these before it calls a backlog an overload. Each condition has a case of `LoadSheddingTest`.
+
+| Condition | What it spares |
+| --- | --- |
+| A new call would wait over 3 s, at the rate of the last 400 ms or more | A stall's catch-up. At four times the capacity this holds after 1 s, long before any call has waited 3 s |
+| The client's incomplete calls have grown by an eighth since | A single burst, and a deep pipeline. 0.2.0 refused both after 1 s |
+| The node has half of its recent peak rate, and the link is 10 s past its last connection or failover. Otherwise the first 4 MiB do not count | Cold starts, failovers and slow disks. An overload is demand that rises; these are service that falls |
+
+A client that already refuses calls, at `maxCallsInFlight` or on another link, skips them. A shed write was never sent or was refused, and leaves its chain before its successor is sent, which keeps R22.
+
+## What failed
+
+| Attempt | Result |
+| --- | --- |
+| Shedding at most two old calls per new one, to protect bursts | A queue that took 10 s to build took as long to shrink, and its oldest calls were the ones served: put p50 24 s |
+| Growth of the whole client's calls as the only sign | One link's shedding stopped the growth, so the others never started |
+| A service clock that counts 250 ms per response at most | With round trips of 500 ms it ran at half speed, and took an overload for an outage |
+| A second connection for renewals whenever responses are late | With 1,000 clients on saturated loops, 2 and 28 leases were lost. None was in one run without it and with `StartDelayShedder`; the two were not measured apart |
+| A floor of 2 KiB for the client's window, and a node's window that falls after any late call | Six nodes on one CPU are 300 ms late without any queue, so the windows collapsed. The floor is 8 KiB, and the node needs 64 KiB queued |
+| Raising a small window after a prompt call | The rest of a caller's turn of 4 KiB is always prompt, so 40 callers kept 260 KB in the node instead of under 100 |
+| Only the windows of nodes and clients | 3,000 clients through four gateways at 160,000 calls a second: goodput fell to 4,500, p99 rose to 30 s, and 1,252 leases were lost |
+| Refusals by the node or gateway for delay | Not built. They cost the node a read and a write each, and neither can tell a cold start from an overload as well as a client can |
+
+## Each change's gain
+
+The simulator with 1 ms of CPU per frame, and 2,000 calls a second through a gateway against a capacity of 800 (`SmallCallersTest` at a lower rate). One seed, after 20 s.
+
+| Variant | Goodput | p50 / p99, s | Leases lost, of 30 |
+| --- | --- | --- | --- |
+| 150 clients, without `ChannelWindow`; no handovers | 0 | | 30 |
+| With it | 800 | 0.6 / 1.2 | 0 |
+| With handovers, before calls took their window along | 0 | | 30 |
+| With handovers, after | 780 | 0.6 / 9.5 | 0 |
+| 4 clients, with handovers, before calls took their overload along | 780 | 5.3 / 8.0 at worst | 0 |
+| After | 780 | 0.5 / 0.6 to 1.1 | 0 |
+
+## On real processes
+
+0.2.0 and f941f987, which has other changes too, ran alternately on a 32-core machine, with three benchmarks side by side on separate CPUs and one disk. The host withheld 1 to 343 CPU-seconds of a run, so only the
+first row of each version is from a quiet host. A third run of f941f987 exceeded its time limit without output, probably in stopping `bench/stress`. `greedy-puts` did not finish within its 55 s in any run.
+
+`bench/saturation --scale 0.1 --warmup 28 11000:10 44000:60 5000:10 5000:5`:
+
+| Version | CPU-seconds withheld | Goodput at 11,000 | At 44,000 | p99 of the median second, s | Answers over 1 s | Leases lost | Evictions | p99 10 to 15 s later, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.2.0 | 1 | 7,646 | 5,995 | 22.6 | 89% | 1,478 | 2,608 | 24.5 |
+| | 67 | 3,766 | 1,707 | 24.4 | 87% | 1,986 | 422 | Not reached |
+| | 217 | 5,020 | 1,870 | 28.1 | 90% | 4,669 | 1,367 | 28.0 |
+| f941f987 | 1 | 10,773 | 14,737 | 1.3 | 6% | 0 | 0 | 0.1 |
+| | 343 | 6,195 | 6,976 | 1.7 | 15% | 0 | 0 | Not reached |
+
+The p99 misses its target of 1 s. At 11,000, just after the move to one CPU, f941f987 refused 1,805 and 4,558 calls a second, where 0.2.0 fell behind instead. An earlier version, on three nodes that shared two CPUs
+at 400,000 calls a second, had a goodput of 161,000 to 237,000, a p99 of 0.5 to 0.6 s after the first 5 s, and was calm within 5 s (one run).
+
+`bench/capacity` with 0.5 GB, for 17 to 18 s after a short warm-up. Put p50 / p99 in ms:
+
+| Version | CPU-seconds withheld | 17,500 per core | 25,000 | 25,000 with `--competitor` |
+| --- | --- | --- | --- | --- |
+| 0.2.0 | 1 | 3.2 / 45 | 3.0 / 12.5 | 13 / 59, no failure |
+| | 67 | 11 / 220 | Not reached | 429,000 failed, and 511,000 in the warm-up |
+| | 217 | 10 / 68 | Not reached | 423,000 and 502,000 |
+| f941f987 | 1 | 4.0 / 28 | 3.6 / 14.3 | 10 / 50, no failure |
+| | 343 | 40 / 436 | Not reached | 103,000 and 793,000 |
+
+No lease was lost in these. One quiet pair cannot show that the production shape is no worse, and its medians were 0.6 to 0.8 ms higher. `ChannelWindow` has not run on real processes under many clients.
+
+## What remains
+
+- A client that has few calls reaches its first refusal late, because every handover gives it another 10 s. The health rules hand over an overloaded primary whose peers are idle.
+- If every commit suddenly takes 1.2 s, the client's window falls for four round trips before it accepts the new delay, and calls are shed meanwhile. At 300 and 600 ms none is.
+- A window at its floor that is still late takes that delay as the minimum. Under a lasting overload by many clients, latency therefore creeps up: from 0.6 to 0.9 s in 20 s in the simulator.
+- Up to 4 MiB that were sent into a stalled node cannot be recalled, so new calls wait for those.
