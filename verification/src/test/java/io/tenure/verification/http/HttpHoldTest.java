@@ -136,7 +136,10 @@ class HttpHoldTest {
 
     assertThat(waiter.expectError(409, "lock_held", "POST", path, body + "}")).isEqualTo(refusal);
     ApiClient next = node.withIdempotencyKey("next");
-    String nextBody = body + ", 'wait_id': " + refusal.get("wait_id") + "}";
+    // A node that stalls beyond wait_ms does not renew the grant, and states valid_for_ms 0.
+    String nextBody =
+        "{'ttl_ms': 600000, 'wait_ms': 120000, 'keep_queued': true, 'wait_id': %s}"
+            .formatted(refusal.get("wait_id"));
     JsonNode grant = next.expectSuccess("POST", path, nextBody);
     assertThat(grant.get("valid_for_ms").asLong()).isPositive();
     assertThat(next.expectSuccess("POST", path, nextBody).get("token"))

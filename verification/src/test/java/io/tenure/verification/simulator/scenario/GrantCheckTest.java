@@ -84,6 +84,12 @@ class GrantCheckTest extends RemoteFence {
         cluster.getNodes().stream()
             .filter(node -> !node.equals(lockPrimary) && !node.equals(keyPrimary))
             .toList());
+    // A late release would stay uncommitted, and delay the answer even under a read lease.
+    rules.holdFrames(
+        frame ->
+            frame.type() == FrameTypes.REQUEST
+                && frame.target().equals(lockPrimary.getMachine())
+                && !checks.test(frame));
     moveLock();
     FrameRules.Rule sentChecks = rules.countFrames(checks);
 
@@ -92,6 +98,10 @@ class GrantCheckTest extends RemoteFence {
     cluster.runFor(STEP);
     if (!sentChecks.hasMatched() || !lockPrimary.isServing(LOCK_PARTITION)) {
       throw new IllegalStateException("the deposed primary was not asked");
+    }
+    if (lockPrimary.getLog(LOCK_PARTITION).getLastIndex()
+        > lockPrimary.findReplicas().getAppliedIndex(LOCK_PARTITION)) {
+      throw new IllegalStateException("the deposed primary has an uncommitted record");
     }
     cluster.healNetwork();
 

@@ -20,6 +20,9 @@ import org.junit.jupiter.api.Test;
 class PartitionClockRulesTest extends ScriptedPartition {
   private static final double MAX_DRIFT = 0.001;
 
+  /** Exceeds by over 1 s the time that a power loss can take from a node with a blocked journal. */
+  private static final Duration LEAD_BEFORE_RESTART = Duration.ofSeconds(4);
+
   private final LeaseTimeline timeline = LeaseTimeline.observeLeases(cluster);
 
   @Test
@@ -208,7 +211,7 @@ class PartitionClockRulesTest extends ScriptedPartition {
   @Test
   void ignoresTimeOfLearnerThatWasAheadWhenItCommittedLease() {
     Duration period = Duration.ofSeconds(10);
-    Lock lock = acquireLockWithoutLearner(period);
+    Lock lock = acquireLockWithoutLearner(period, Duration.ofSeconds(2));
     deliverMessages();
     assertThat(nodeC.findReplicas().getAppliedIndex(0)).isEqualTo(lock.fencingToken());
 
@@ -226,13 +229,14 @@ class PartitionClockRulesTest extends ScriptedPartition {
                 nodeC,
                 append -> append.order() == Append.Order.COMMIT && append.commitIndex() > 1));
     Duration period = Duration.ofSeconds(10);
-    Lock lock = acquireLockWithoutLearner(period);
+    Lock lock = acquireLockWithoutLearner(period, LEAD_BEFORE_RESTART);
     awaitSync(nodeC, lock.fencingToken());
-    blockJournal(nodeC);
+    blockOnlyJournal(nodeC);
     commits.remove();
-    cluster.runFor(Duration.ofMillis(100));
+    awaitLoweredTimeOfNodeC();
     holdAppends(nodeA, nodeC);
-    restartNode(nodeC, () -> nodeC.getDisk().setSyncStuck(false));
+    restartNode(nodeC);
+    assertTimeOfNodeCAhead();
 
     replaceNodeAByNodeB();
 
@@ -245,7 +249,7 @@ class PartitionClockRulesTest extends ScriptedPartition {
         selectAppends(
             nodeC, append -> append.order() == Append.Order.COMMIT && append.commitIndex() > 1));
     Duration period = Duration.ofSeconds(10);
-    Lock lock = acquireLockWithoutLearner(period);
+    Lock lock = acquireLockWithoutLearner(period, Duration.ofSeconds(2));
     awaitSync(nodeC, lock.fencingToken());
     blockJournal(nodeC);
     rules.removeRules();
@@ -319,19 +323,19 @@ class PartitionClockRulesTest extends ScriptedPartition {
     assertThat(cluster.awaitResult(second)).isGreaterThan(cluster.awaitResult(first));
   }
 
-  /** The time of the learner C is 2 s ahead until it commits the lock. */
-  private Lock acquireLockWithoutLearner(Duration period) {
+  /** The time of the learner C is {@code lead} ahead until it commits the lock. */
+  private Lock acquireLockWithoutLearner(Duration period, Duration lead) {
     rules.holdFrames(FrameRules.selectFrames(nodeC, nodeA, FrameTypes.ACKNOWLEDGEMENT));
     evictNodeC().remove();
     deliverMessages();
-    freezeNodes(Duration.ofSeconds(2), nodeA, nodeB);
+    freezeNodes(lead, nodeA, nodeB);
     return acquireLock(period);
   }
 
   @Test
   void ignoresTimeOfLearnerThatWasAheadWhenItInstalledLease() {
     Duration period = Duration.ofSeconds(10);
-    Lock lock = acquireLockInSnapshotOfNodeC(period);
+    Lock lock = acquireLockInSnapshotOfNodeC(period, Duration.ofSeconds(2));
     cluster.runUntil(() -> getCount(nodeC, Counters.Event.SNAPSHOTS_INSTALLED) == 1);
 
     replaceNodeAByNodeB();
@@ -343,11 +347,12 @@ class PartitionClockRulesTest extends ScriptedPartition {
   void ignoresSavedTimeOfLearnerThatRestartedWhileInstallingLease() {
     Duration period = Duration.ofSeconds(10);
     FrameRules.Rule chunks = rules.holdFrames(frame -> frame.type() == FrameTypes.TRANSFER_CHUNK);
-    Lock lock = acquireLockInSnapshotOfNodeC(period);
-    blockJournal(nodeC);
+    Lock lock = acquireLockInSnapshotOfNodeC(period, LEAD_BEFORE_RESTART);
+    blockOnlyJournal(nodeC);
     chunks.remove();
-    cluster.runFor(Duration.ofMillis(100));
-    restartNode(nodeC, () -> nodeC.getDisk().setSyncStuck(false));
+    awaitLoweredTimeOfNodeC();
+    restartNode(nodeC);
+    assertTimeOfNodeCAhead();
 
     replaceNodeAByNodeB();
 
@@ -387,6 +392,29 @@ class PartitionClockRulesTest extends ScriptedPartition {
     cluster.runFor(Duration.ofMillis(1_100));
   }
 
+  /**
+   * Like {@link #blockJournal} until a restart, but flushes of the state store complete. Otherwise
+   * a power loss would keep a random part of them.
+   */
+  private void blockOnlyJournal(SimulatedNode node) {
+    node.getDisk().setSyncLatency(Duration.ofHours(1), Duration.ofHours(1));
+    cluster.runFor(Duration.ofMillis(1_100));
+    node.getDisk().setSyncLatency(Duration.ofMillis(1), Duration.ofMillis(1));
+  }
+
+  /** Runs until C has lowered its time in memory, and any flush that follows has completed. */
+  private void awaitLoweredTimeOfNodeC() {
+    assertTimeOfNodeCAhead();
+    cluster.runUntil(() -> getTimeMicros(nodeC) - getTimeMicros(nodeA) < 100_000);
+    cluster.runFor(Duration.ofMillis(100));
+  }
+
+  private void assertTimeOfNodeCAhead() {
+    assertThat(getTimeMicros(nodeC) - getTimeMicros(nodeA))
+        .as("lead of the time of C in microseconds")
+        .isGreaterThan(1_000_000);
+  }
+
   private void writeBeyondRetention() {
     // The commit of a later floor record would replace the learner's time too.
     rules.dropFrames(frame -> frame.type() == FrameTypes.HISTORY_REQUEST);
@@ -396,8 +424,8 @@ class PartitionClockRulesTest extends ScriptedPartition {
     cluster.runUntil(() -> nodeA.getFirstRetainedIndex(0) > 10);
   }
 
-  /** Returns when the learner C, whose time is 2 s ahead, starts to download the lock. */
-  private Lock acquireLockInSnapshotOfNodeC(Duration period) {
+  /** Returns when the learner C, whose time is {@code lead} ahead, starts to download the lock. */
+  private Lock acquireLockInSnapshotOfNodeC(Duration period, Duration lead) {
     cluster.getSpec().nodeSettings.retentionBytes = 1024;
     nodeC.kill();
     evictNodeC().remove();
@@ -407,7 +435,7 @@ class PartitionClockRulesTest extends ScriptedPartition {
     startNodes(nodeC);
     cluster.runUntil(downloads::hasMatched);
     holdAppends(nodeA, nodeC);
-    freezeNodes(Duration.ofSeconds(2), nodeA, nodeB);
+    freezeNodes(lead, nodeA, nodeB);
     Lock lock = acquireLock(period);
     downloads.remove();
     return lock;
