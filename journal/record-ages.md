@@ -70,6 +70,9 @@ My first version stated the whole period to every request. An HTTP caller that c
 | 13,000 new seeds of `7ba60ccc` and 5,000 of `66420bdc`, nine in ten on ages | No failure about time. Of nine other failures, seven concerned the history floor, one placement, and one [the reference log](weakened_checks.md#the-reference-log-after-a-forced-recovery) |
 | A rolling upgrade from 0.2.0 on real processes, with ages from its finalization on | Passes |
 
+**The cost is not established.** Without samples no record or message grows, and an append costs a follower a few more comparisons. I had only a busy machine: at 4,000 puts and 1,270 renewals a second, three new nodes used
+19.8, 13.6 and 13.7 s of CPU in 10 s on the shared clock, and 20.0 and 14.6 s on ages, in alternating runs. Both pairs are higher on ages, by 1% and 8%, but runs of one clock differ by more. Measure it on an idle machine before the change.
+
 ## Why they are off
 
 Ages replace safety-critical code, so they become the default only after a campaign of 74,000 new seeds. That has not run yet.
