@@ -26,26 +26,32 @@ No run tested the budget of evictions, a gap in the history, a refusal with `OVE
 
 ## Runs
 
-Each run had five minutes of faults. A *falsification* edits the record so that it breaks one promise; all 57 were detected on the first run's record.
+Each run had about five minutes of faults. A *falsification* edits the record so that it breaks one promise; all 57 were detected on the first run's record.
 
 | Commit | Settings | Machine | Faults | Calls | Checks that held |
 | --- | --- | --- | --- | --- | --- |
 | `96658d6a` | `record_ages=true` | 4 saturated cores | 23, and 80 overlapping | 223,419 | 41 of 42 |
 | `66420bdc` | `record_ages=true retention=40s`, values up to 350 KB, mostly faults of disks | 12 shared cores | 18, and 75 | 674,597 | 42; `history_floor` does not apply |
+| `38ae4ad3` | Default | 12 shared cores | 31, and 69 | 767,924 | 41; 42 after a correction of the check |
 
+Every run also had a small state cache, short checkpoint, scrub and rebuild delays, and no relaying of hot keys. In the third, a partition stalled for at most 7.0 s after a restart of all servers, and otherwise for 2.4 s.
 The extended `verification/audit` held all 28 checks under `gateway-faults.yaml` for three minutes (seed 882749373, 25 faults).
 
 | Finding | Outcome |
 | --- | --- |
 | In the first run, five claims passed over a job whose delay had ended | [Fixed](job-attempts.md#a-delay-that-outlasted-its-time) for a queue's next 1,024 delays |
 | 973 stack traces in the logs, one for each TLS connection that was reset at once. Socket options were set on its closed descriptor | Fixed; `SecureNetworkTest` |
+| In the third run, a claim had `attempt` 1 for the second grant of a job | The check was wrong. Its first HTTP attempt got the old value, the job was written again, and its retry got the present value, as documented. The check now expects 1 for a version above the token, and still detects its falsifications |
 | With 40 s of retention, two consumers with application cursors got `CURSOR_EXPIRED`. Their instances lived 0 to 20 s, and one stores the cursor of a partition without matching changes only every 10 s | Not a wrong answer: the records were older than the retention |
 
 ## Changes to tests and checkers
 
+These verdicts come from reading the changes from `81454e76` to `1ee9a5d6`.
+
 | Change | Verdict |
 | --- | --- |
-| The reference log is truncated where a forced recovery diverges | As strict. It needs a record at or below the generation index, so only a forced recovery reaches it. The checks of shared grants do not undo lost records, which can only raise a false alarm |
+| The reference log is truncated where a forced recovery diverges | As strict. It needs a record at or below the generation index, so only a forced recovery reaches it. |
+| The records of that divergent tail reach only `GrantsAreExclusive` | **Weaker, outside the fault model:** no client result, shared grant or deadline is checked against them. It followed a failing seed (17013662) |
 | `LeasesExpireOnTime` leaves partitions on record ages to `DeadlinesFollowAges` | Unchanged on the shared clock. On ages it is stricter for early ends, covers TTLs, and has the same bound for late ones. A primary that lost power is excused what no member can tell it, as before |
 | `MissedTimeTest` no longer keeps a lease for the time that a poll or read stated | It follows a changed promise, and is stricter for late ends. The Java client of 0.2.0 counts no deadline from a poll. Its HTTP server does, if it cannot renew, so the old promise matters until the last one is upgraded |
 | `LatentDamageTest` kills its secondaries in turn | As strict: the same assertion, on the state that its comment always named |
@@ -57,10 +63,12 @@ The extended `verification/audit` held all 28 checks under `gateway-faults.yaml`
 | `FeedMatchesLog` excuses only the floor | Stricter at level 3, because `HistoryFloorIsJustified` checks the floor. After one declaration of lost history, it accepts any raise of that partition's floor past records that every member lacks |
 | `LivenessPhase` declares history lost, and accepts partitions that are complete at different times | It declares only a gap that no running node can close, after a disk fault. Both conditions are new since 0.2.0 |
 | `HistoryIsKept` exempts a record that was saved as lost | The invariant is new. It tests only the first record of the range |
-| Four tests of history and two of joins run only at level 2; the variants of the latter too | Their mechanisms exist only there. `HistoryDeletionTest` and `HistoryVariants` cover level 3 |
+| Four tests of history and two of joins run only at level 2 | The managers' search and delete order exist only there, and `HistoryDeletionTest` covers level 3. A learner's progress is discarded at both levels, but that variant now runs only at level 2 |
 | `RandomPauseTest` waits 3.3 s instead of 2.5 s for a failover, and 25 s instead of 15 s for the return to normal | **Weaker.** It tested a tolerance that was deleted, with adaptive timeouts off, and now tests those, whose limit of 3 s is unchanged |
-| `SilenceTimeoutTest` is deleted | **Weaker.** `NodeClassifierTest` has the median. Only `RandomPauseTest` has the limit and the decay, and no test that a pause of 10 s raises no timeout was found |
+| `SilenceTimeoutTest` is deleted | It was weaker until `PeerDelayTest` was added, which with `NodeClassifierTest` has its cases |
 | `StarvedHostsTest` expects no handover; `RejoinTest` has half the time and default settings | Stricter |
 | Five tests of `FlowControlTest` are deleted | They tested the refusal of new calls. The shedding of old calls replaces it, with tests of its own |
-| Variants | None is deleted but that of a stated time left, which has a successor. Three break a second rule too, because a new rule covers the first |
-| `RunPlan` turns record ages on in nine seeds of ten | **Weaker for the default,** which few seeds then run |
+| Variants | None is deleted but that of a stated time left, which has a successor. Three break a second rule too, because a new rule covers the first. The fix above changed the text of "A job is not claimed after its delay", which is still caught |
+| `RunPlan` turned record ages on in nine seeds of ten | That left few seeds for the default. It now does so in half |
+| Two restarts in `PartitionClockRulesTest` have another lead, and block only the journal | The same final assertions, and they now assert their precondition |
+| `HttpHoldTest` continues its wait with a long `wait_ms` | It no longer meets a grant that could not be renewed, which `HttpOutageTest` has |
