@@ -17,3 +17,6 @@ JDK 25.0.3 stores no profiles and no linked classes under ZGC. G1's median pause
 ## Decision
 
 Nodes keep ZGC, without a cache. No JDK later than 25 was available from Debian or conda-forge. A cache belongs to one JDK build and one set of jars, so each installation would have to train its own under load.
+
+**The comparison with Shenandoah is still open.** Caches of 68 MB were trained under generational Shenandoah and under G1, by running `bench/capacity` with `-XX:AOTCacheOutput` and ending the nodes with SIGTERM.
+Neither measured run had a result within the 155 s that the attempt had, for an unknown reason. ZGC, beside them, refused 627,705 calls in one cold start at 105,000 a second, with a cold generator on only four CPUs.
