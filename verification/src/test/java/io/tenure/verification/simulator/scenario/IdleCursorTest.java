@@ -10,7 +10,9 @@ import io.tenure.client.FeedOptions;
 import io.tenure.client.FeedReader;
 import io.tenure.client.WatchOptions;
 import io.tenure.verification.simulator.SimulatedNode;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** R23: the deletion of records without changes expires no cursor. */
@@ -21,7 +23,7 @@ class IdleCursorTest extends FeedScenario {
     cluster.runFor(ofSeconds(200));
     assertNextRecordIsDeleted();
 
-    assertThat(readChanges(FeedOptions.from(cursor))).isEmpty();
+    assertThat(readKeys(cursor)).isEmpty();
     assertResumes(cursor);
   }
 
@@ -96,11 +98,23 @@ class IdleCursorTest extends FeedScenario {
 
   private void assertResumes(FeedCursor cursor) {
     cluster.awaitResult(client.putAsync("late", "new"));
-    assertThat(readChanges(FeedOptions.from(cursor))).map(Change::key).containsExactly("late");
+    assertThat(readKeys(cursor)).containsExactly("late");
     FeedLag lag = measureLag(cursor);
     assertThat(lag.expiredPartitionCount()).isZero();
     assertThat(lag.unavailablePartitionCount()).isZero();
     assertThat(lag.recordCount()).isPositive();
+  }
+
+  private List<String> readKeys(FeedCursor cursor) {
+    List<Change> changes = new ArrayList<>();
+    CompletableFuture<Boolean> read =
+        client
+            .openFeedAsync(FeedOptions.from(cursor).untilCaughtUp())
+            .thenCompose(
+                reader -> drainReader(reader, changes).whenComplete((_, _) -> reader.close()));
+    cluster.runUntil(read::isDone);
+    assertThat(read).isCompletedWithValue(true);
+    return changes.stream().map(Change::key).toList();
   }
 
   private FeedLag measureLag(FeedCursor cursor) {
