@@ -5,13 +5,15 @@ Name a design note `with-hyphens.md` and a note on a bug `with_underscores.md`. 
 
 ## Design notes
 
-104 notes. Each has a problem, the options with their numbers, and the decision.
+114 notes. Each has a problem, the options with their numbers, and the decision.
 
 - [What each overload mechanism is worth](ablation.md)
 - [Waiters that are no longer there](absent-waiters.md)
 - [Access files](access-files.md)
+- [Admission by time](admission-by-time.md)
 - [Admission](admission.md)
 - [Application cursors and consumers over HTTP](application-cursors.md)
+- [The audit of 0.3.0](audit-of-0.3.0.md)
 - [The independent audit](audit.md)
 - [Backup through the feed, and tokens after a restore](backup.md)
 - [The base index and lost records](base-index.md)
@@ -41,6 +43,7 @@ Name a design note `with-hyphens.md` and a note on a bug `with_underscores.md`. 
 - [Faults on real processes](fault-harness.md)
 - [Feed starts, cursors and snapshots](feed-cursors.md)
 - [Feed fan-out](feed-fan-out.md)
+- [Readers that subscribe again](feed-resubscription.md)
 - [Fenced writes outside the lock's partition](fenced-writes.md)
 - [The campaign on 24 and 150 nodes](fleet-campaign.md)
 - [Gateways](gateway.md)
@@ -53,6 +56,7 @@ Name a design note `with-hyphens.md` and a note on a bug `with_underscores.md`. 
 - [One key that every client reads](hot-keys.md)
 - [Stopping behind a load balancer](http-drain.md)
 - [The HTTP gateway](http-gateway.md)
+- [Attempts, delays and dead letters](job-attempts.md)
 - [Claiming the next job](job-claims.md)
 - [Key-value separation](key-value-separation.md)
 - [Recovery that sustains its own cause](large-clusters.md)
@@ -60,6 +64,7 @@ Name a design note `with-hyphens.md` and a note on a bug `with_underscores.md`. 
 - [Assumptions about libraries and the file system](library-assumptions.md)
 - [The load generator](load-generator.md)
 - [Ending the descendants of `lock run`](lock-run.md)
+- [Lock sets](lock-sets.md)
 - [Loop pacing and the event loop's costs](loop-pacing.md)
 - [A test of malformed input](malformed-input.md)
 - [Old manager disks](manager-old-disks.md)
@@ -81,6 +86,7 @@ Name a design note `with-hyphens.md` and a note on a bug `with_underscores.md`. 
 - [Read leases belong to a connection](read-leases.md)
 - [Rebuilding a busy partition](rebuild.md)
 - [Expiry by record ages](record-ages.md)
+- [Renewal timing](renewal-timing.md)
 - [The packages of replication](replication-packages.md)
 - [Replication streams and catch-up](replication-streams.md)
 - [Request deduplication](request-deduplication.md)
@@ -92,6 +98,7 @@ Name a design note `with-hyphens.md` and a note on a bug `with_underscores.md`. 
 - [Scatter width](scatter-width.md)
 - [Security](security.md)
 - [One journal for all partitions](shared-journal.md)
+- [Shared locks and permits](shared-locks.md)
 - [ShedLock under stalls and interrupts](shedlock.md)
 - [The simulated runtime](simulated-runtime.md)
 - [The cluster simulator](simulation.md)
@@ -100,6 +107,7 @@ Name a design note `with-hyphens.md` and a note on a bug `with_underscores.md`. 
 - [Cheaper reads and less compaction in RocksDB](state-reads.md)
 - [Engines for the state store](state-store-engines.md)
 - [One pool for all tests](test-pool.md)
+- [Testing shared locks, lock sets, transactions and jobs](testing-locks-and-jobs.md)
 - [Thread scheduling](thread-scheduling.md)
 - [Throughput and tail latency on one machine](throughput.md)
 - [Finding the busiest keys and callers](traffic-sampling.md)
@@ -107,14 +115,16 @@ Name a design note `with-hyphens.md` and a note on a bug `with_underscores.md`. 
 - [Transport](transport.md)
 - [Grants that their caller never receives](unreceived-grants.md)
 - [The value log](value-log.md)
+- [Starting warm](warm-start.md)
 - [Watches, and an index of filters](watches.md)
+- [Where the time goes at full size](where-the-time-goes.md)
 - [Wire version 2](wire-version-2.md)
 - [The write-back cache against RocksDB alone](write-back-cache.md)
 - [Write order (R22)](write-order.md)
 
 ## Notes on bugs
 
-329 notes. [Known issues](../docs/known-issues.md) lists those that are open.
+330 notes. [Known issues](../docs/known-issues.md) lists those that are open.
 
 - [An absolute-form target got 404](absolute_form_target_gets_404.md)
 - [Admin commands exited with 0 when their output was lost](admin_commands_ignore_output_errors.md)
@@ -401,6 +411,7 @@ Name a design note `with-hyphens.md` and a note on a bug `with_underscores.md`. 
 - [Nodes accepted each other's volumes](swapped_journal_volumes_lose_writes.md)
 - [Listings of a hash-tagged prefix all failed under load](tagged_listings_collapse.md)
 - [Hash-tagged listings exhausted a small heap](tagged_listings_exhaust_heap.md)
+- [A test of record ages, shedding, health, the history floor and tracing](test_of_ages_health_history_and_tracing.md)
 - [A start at a time failed after a rebuild](time_start_fails_after_rebuild.md)
 - [A start at a time repeated changes of 0.1.0](time_start_repeats_changes_before_upgrade.md)
 - [A deposed primary resolved a start time too early](time_start_repeats_earlier_changes.md)

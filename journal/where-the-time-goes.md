@@ -82,7 +82,8 @@ It sends 20,400 packets a second, or 4.4 per operation, and syncs 1,160 times, f
 
 `tenure check` found no violation in the calm run. For the last run only the generators' own checks finished, and found none.
 
-- **The cold start's failures were a regression.** The only cause that the generators printed for them was a new rule, which shed the calls that wait for a late client loop. Cold JVMs are that late below capacity.
+- **The cold start's failures were a regression.** The only cause that the generators printed for them was the new `StartDelayShedder`, which sheds the calls that wait for a late client loop. Cold JVMs are that late below capacity.
+  It stays for now, because it may be what lowered the lost leases from 134 to 4, and its own gain was never measured. The better mechanism would let renewals pass the loop's backlog of new calls, and shed nothing.
 - **At three times the load, three things break, and the servers' CPU is none of them.** The feed's lag p99 was 40 s, with about one idle core on both the readers and the servers. 14,714 of the failures were waits of 30 s for the 200 contended locks,
   whose hand-over takes several calls of 130 ms. The rest were shed by clients, for their own loop or for the server of the hottest partition, which had 63,000 requests a second.
 
