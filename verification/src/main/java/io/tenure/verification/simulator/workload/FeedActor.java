@@ -133,6 +133,14 @@ final class FeedActor extends Actor {
         (resumingClient, cursor) -> resumingClient.watchAsync(options.resumeAfter(cursor));
     return client
         .watchAsync(options)
+        .whenComplete(
+            (_, failure) -> {
+              // The saved progress belongs to the previous watch, perhaps of another partition.
+              if (failure != null && isCursorExpired(failure)) {
+                saved = null;
+                check.checkExpiry();
+              }
+            })
         .thenAccept(
             reader -> {
               context.cluster.getCoverage().increment("client.watches");
