@@ -56,6 +56,14 @@ after one more retention, or within seconds on rebuilt replicas. No seed saw it,
 An exact list would grow with each floor record of a busy partition, so it has 16 entries. The oldest stays because the floor reaches it next, and the newest because an idle partition's last change is among them.
 It also covers scrubs and epoch starts, whose deletion expires a caught-up cursor at feature level 2. `IdleCursorTest` has the scenarios.
 
+Three seeds of the next campaign failed on 89a0711b:
+
+| Seed | Cause |
+| --- | --- |
+| 17205423 | The workload judged a new watch's expiry by the previous watch, in another partition. Fixed |
+| 17206200 | The cursor at 147 was below the floor 626, and both members lacked its record. A replica with older history joined before the reader saw the error, and `FeedMatchesLog` counts it. The checker is unchanged |
+| 17201565 | Two nodes trimmed a record about 0.1 s early. Its primary had been frozen for 0.2 s just before, so its time is probably too early. Open |
+
 ## Keeping the log through a snapshot
 
 The archive could already hold ranges before a gap, after a lost file. The journal cannot. Holding detached runs there was rejected: the archive orders files by id, so a late run would override copied history.
