@@ -33,8 +33,9 @@ Each run had about five minutes of faults. A *falsification* edits the record so
 | `96658d6a` | `record_ages=true` | 4 saturated cores | 23, and 80 overlapping | 223,419 | 41 of 42 |
 | `66420bdc` | `record_ages=true retention=40s`, values up to 350 KB, mostly faults of disks | 12 shared cores | 18, and 75 | 674,597 | 42; `history_floor` does not apply |
 | `38ae4ad3` | Default | 12 shared cores | 31, and 69 | 767,924 | 41; 42 after a correction of the check |
+| `76139054` | Default | 12 shared cores | 36, and 75 | 969,801 | 42 |
 
-Every run also had a small state cache, short checkpoint, scrub and rebuild delays, and no relaying of hot keys. In the third, a partition stalled for at most 7.0 s after a restart of all servers, and otherwise for 2.4 s.
+Every run also had a small state cache, short checkpoint, scrub and rebuild delays, and `hot_key_gets_per_second=0`. No check bounds a stall. The longest followed a power loss of all servers: 7.0 s in the third run, and 19 s in the fourth, JVM starts included.
 The extended `verification/audit` held all 28 checks under `gateway-faults.yaml` for three minutes (seed 882749373, 25 faults).
 
 | Finding | Outcome |
