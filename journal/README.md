@@ -5,7 +5,7 @@ Name a design note `with-hyphens.md` and a note on a bug `with_underscores.md`. 
 
 ## Design notes
 
-114 notes. Each has a problem, the options with their numbers, and the decision.
+115 notes. Each has a problem, the options with their numbers, and the decision.
 
 - [What each overload mechanism is worth](ablation.md)
 - [Waiters that are no longer there](absent-waiters.md)
@@ -22,6 +22,7 @@ Name a design note `with-hyphens.md` and a note on a bug `with_underscores.md`. 
 - [Admission to the row cache](cache-admission.md)
 - [Freezes that the campaign left out](campaign-freezes.md)
 - [Why 100,000 seeds missed the faults of 0.1.0](campaign-gaps.md)
+- [The campaign of 0.3.0](campaign-of-0.3.0.md)
 - [The time and principal of a change](change-times.md)
 - [The client's view of a node's clock (R21)](client-clock.md)
 - [Inline callbacks](client-latency.md)

@@ -8,5 +8,6 @@ set -- "${tenure_arguments[@]: -$3}"
 read -r -u "$tenure_start" -a tenure_variables || exit
 export "${tenure_variables[@]}"
 tenure_restore_environment 2>/dev/null
+[[ ! ${SHLVL:-} =~ ^(0|[1-9][0-9]{0,2})$ ]] || SHLVL=$((SHLVL + 1)) # The last exec subtracts 1.
 exec {tenure_start}<&-
 exec -- "$@"

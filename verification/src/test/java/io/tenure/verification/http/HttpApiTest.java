@@ -405,13 +405,17 @@ class HttpApiTest {
     node.expectSuccess("PUT", "/v1/keys/{budgeted}/1", "x".repeat(8_192));
     List<Socket> uploads = new ArrayList<>();
     try {
-      for (int i = 0; i < 17; i++) {
-        uploads.add(
-            sendRawRequest(
-                "PUT /v1/keys/stalled HTTP/1.1\r\nContent-Length: 8000000\r\n\r\n"
-                    + "x".repeat(i == 0 ? 1 : 4 << 20)));
+      String head = "PUT /v1/keys/stalled HTTP/1.1\r\nContent-Length: 8000000\r\n\r\n";
+      for (int i = 0; i < 16; i++) {
+        uploads.add(sendRawRequest(head + "x".repeat((4 << 20) - (8 << 10))));
       }
-      waitUntil(() -> node.getStatusCode("/v1/keys/budgeted") == 429);
+      // Small uploads, which are never refused, pass the limit. A large one would be refused, and
+      // free its bytes, if its end arrived while a poll's response was charged.
+      waitUntil(
+          () -> {
+            uploads.add(sendRawRequest(head + "x".repeat(4 << 10)));
+            return node.getStatusCode("/v1/keys/budgeted") == 429;
+          });
       assertThat(node.getStatusCode("/v1/keys/stalled")).isEqualTo(404);
       node.expectError(504, "outcome_unknown", "POST", "/v1/claims", "{'prefix': '{budgeted}/'}");
       assertThat(node.sendBytes("POST", "/v1/leases/" + lease + "/renew", new byte[0]).statusCode())

@@ -110,8 +110,15 @@ class MonitoringTest {
 
   @Test
   void refusesExpiredCursor() throws Exception {
-    ApiClient reader = node.withHeader("Last-Event-ID", initialCursor);
-    waitUntil(() -> reader.getStatusCode("/v1/feed?until_caught_up=true") == 410);
+    String path = "/v1/feed?until_caught_up=true";
+    try (TenureClient client = TenureClient.connect(CLUSTER.getCluster().getEndpoints())) {
+      ApiClient reader = node.withHeader("Last-Event-ID", initialCursor);
+      String expiredPath = path + "&partitions=" + client.getPartition("unread");
+      waitUntil(() -> reader.getStatusCode(expiredPath) == 410);
+      // An idle partition does not expire, and its progress can start the stream before the error.
+      byte[] body = reader.sendBytes("GET", path, new byte[0]).body();
+      assertThat(body).asString(StandardCharsets.UTF_8).contains("cursor_expired");
+    }
   }
 
   @Test

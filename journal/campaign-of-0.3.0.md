@@ -1,0 +1,28 @@
+# The campaign of 0.3.0
+
+The aim was 74,000 new seeds, which is the condition for making [record ages](record-ages.md) the default. A seed takes about a second of CPU, and the machine was shared with builds and tests, so only 27,000 ran.
+
+| Commit | First seed | Seeds, at least | Failed | Record ages in |
+| --- | --- | --- | --- | --- |
+| 7ba60ccc | 17,000,000 | 13,000 | 9 | Nine seeds of ten |
+| 66420bdc | 17,100,000 | 5,000 | 0 | The same |
+| 89a0711b | 17,200,000 | 9,000 | 3 | Half |
+
+| Seeds | Cause | State |
+| --- | --- | --- |
+| 17002414, 17003547, 17007077, 17007088, 17012006 | A replica with lost records dropped its valid history at a snapshot | Fixed |
+| 17002388, 17006215 | The new liveness check required all partitions to be complete at one instant | The check is corrected |
+| 17011242 | A partition waited for its dead nodes after a forced recovery | Fixed |
+| 17013662 | The reference log after a forced recovery | The check is corrected |
+| 17205423 | A new watch's expiry was judged by the previous watch | The check is corrected, without a second reader |
+| 17201565 | Two nodes trimmed a record 0.1 s before its `retention`, probably because its primary had been frozen | Open |
+| 17206200 | A cursor below the floor expired while a replica with older history joined. The check seems too strict, and is unchanged | Open |
+
+No failure concerned the end of a lease or TTL.
+
+## Two tests of the HTTP API
+
+| Test | Why it failed | Change |
+| --- | --- | --- |
+| `MonitoringTest.refusesExpiredCursor` | It relied on the expiry of 15 idle partitions, which was the [wrong answer](../docs/history.md#records-without-changes) that had just been fixed | It requires status 410 for the partition that has a change, and `cursor_expired` for the whole cursor |
+| `HttpApiTest.stalledUploadsExhaustTheBudgetWithoutBlockingRenewals` | By reading: it exceeded the budget by one byte, so a poll's response could make the server refuse the last upload, which freed 4 MiB | Uploads that are never refused pass the limit. The assertions are the same |
