@@ -85,6 +85,27 @@ at 400,000 calls a second, had a goodput of 161,000 to 237,000, a p99 of 0.5 to 
 
 No lease was lost in these. One quiet pair cannot show that the production shape is no worse, and its medians were 0.6 to 0.8 ms higher. `ChannelWindow` has not run on real processes under many clients.
 
+## The production shape at 76139054
+
+```sh
+bench/capacity --rates 17500 --duration 30 --warmup 45 --gigabytes 0.5 --set retention_bytes=2GiB
+```
+
+0.2.0 (81454e76) and 76139054, which has all changes of 0.3.0, alternated on an otherwise idle 32-core AMD EPYC virtual machine. The rows are in the order of the runs, and latencies are in ms.
+Every run served 105,000 operations/s, failed no call, in the warm-up either, and lost no lease.
+
+| Commit | CPU-seconds withheld by the host | Get p50 / p99 | Put p50 / p99 | Fenced put in another partition, p99 | CPU per operation, µs | Seconds with a p99 over 10 ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| 81454e76 | 1 | 1.4 / 5.7 | 2.2 / 7.8 | 10.7 | 38.7 | 2 |
+| 76139054 | 14 | 2.1 / 9.6 | 3.3 / 12.8 | 18.2 | 41.8 | 11 |
+| 81454e76 | 14 | 1.8 / 9.8 | 2.6 / 13.1 | 19.8 | 40.6 | 10 |
+| 76139054 | 1 | 1.7 / 9.3 | 2.5 / 13.6 | 20.6 | 39.4 | 5 |
+| 81454e76 | 1 | 1.7 / 8.0 | 2.5 / 11.0 | 15.4 | 39.7 | 7 |
+| 76139054 | 2 | 1.9 / 14.9 | 2.8 / 18.4 | 25.3 | 40.8 | 12 |
+
+**76139054 is probably slower.** Its median p99 is higher by 20% for gets, 24% for puts and 34% for remote fenced puts, and it uses 3% more CPU. The ranges overlap, but its two runs on a quiet host had a higher p99 than
+both such runs of 81454e76. No run was inside the limits. In all but two of the slow seconds an event loop was saturated. These runs do not show which change costs the time, and I took no profile.
+
 ## What remains
 
 - A client that has few calls reaches its first refusal late, because every handover gives it another 10 s. The health rules hand over an overloaded primary whose peers are idle.

@@ -1,7 +1,20 @@
 # Earlier figures
 
-Measurements of earlier commits, with their commands. Except for the first section and "The state store and extreme workloads", they are of release 0.1.0 or its
+Measurements of earlier commits, with their commands. Except for the first two sections and "The state store and extreme workloads", they are of release 0.1.0 or its
 predecessors, most of them with small data and without TLS. [Performance](../docs/performance.md) has the current figures.
+
+## The cost of confirmed reads
+
+These are the ranges of three alternating runs of each commit, in the production shape with 0.5 GB of data, on an idle 32-core AMD EPYC virtual machine. The later commit also has other fixes.
+
+```sh
+bench/capacity --rates 17500 --duration 30 --warmup 45 --gigabytes 0.5 --set retention_bytes=2GiB
+```
+
+| Commit | `read_lease` | Get p99, ms | Put p99 | Fenced put in another partition, p99 | CPU per operation, µs |
+| --- | --- | --- | --- | --- | --- |
+| 6fa1a076 | 100ms | 2.7 to 4.0 | 7.6 to 9.5 | 10 to 14 | 38 to 41 |
+| b033f069 | 0 | 6.6 to 7.6 | 8.5 to 9.9 | 13 to 16 | 38 to 39 |
 
 ## The production shape
 

@@ -70,7 +70,23 @@ Alternating runs on an otherwise idle virtual machine of 32 cores, before the ch
 
 **The evictions ended, but the cluster did worse in the two quiet pairs.** My guess is that the handovers had a reason after all: they relieve the nodes of the hottest partitions.
 I had allowed them only at a loop utilization of 60%, which a loop on a shared CPU need not reach, and in a congested cluster only to nearly empty nodes.
-Now a loop that is 3 ms late is loaded too, and congestion allows a move between nodes that differ by half. That change has a unit test, and this case was not run again.
+Now a loop that is 3 ms late is loaded too, and congestion allows a move between nodes that differ by half. That change has a unit test.
+
+A second series, on an AMD EPYC machine, has that change and those to thread priorities and admission, so it does not show what each gains. The rows are in the order of the runs.
+Failures and leases include the warm-up. The p99 is that of the median second, and is "Failing" where failed calls make it infinite.
+
+| Commit | CPU-seconds withheld by the host | Evictions | Handovers | Failed calls, of 8 million | Leases lost | Failed in the last 5 s | p99 in the last 5 s, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 81454e76 | 6 | 3,498 | 2,493 | 1,703,277 | 949 | 6,486 | 5,374 |
+| 76139054 | 118 | 196 | 795 | 2,257,628 | 0 | 67,795 | Failing |
+| 81454e76 | 30 | 2,227 | 1,624 | 2,499,454 | 482 | 99,975 | Failing |
+| 76139054 | 33 | 195 | 872 | 2,152,261 | 0 | 23,183 | Failing |
+| 81454e76 | 10 | 1,667 | 1,344 | 1,563,619 | 1,376 | 358 | 4,948 |
+| 76139054 | 19 | 0 | 768 | 913,589 | 0 | 894 | 289 |
+
+**76139054 lost no lease and evicted far fewer replicas, but it is not shown to fail fewer calls:** it did in two pairs of three, and its median is higher, 2.15 against 1.70 million. No run of either commit ended without failures.
+The handovers are back. 81454e76 did much worse than in the quiet pairs of the first series, so the two series cannot be compared, and whether the regression of 01ea10b6 is gone on a machine with spare CPU is open.
+I did not investigate the 195 and 196 evictions.
 
 ## The budget and impaired nodes
 
