@@ -60,6 +60,8 @@ The compiler takes about half of the CPU time, but avoiding it costs wall time. 
 
 `verification/check-variants` takes 3.5 s, because the catalog needs only the JDK and runs as a source file. It does not show that a variant still compiles or is still caught.
 
+At c9e3229e, all of `.ci/run` took 740 s on the idle 32-core machine, with 4,024 tests: 619 s for `mvn verify` beside the other checks, and then 121 s for the rolling upgrade. At 81454e76 it took 1,244 s, without that upgrade.
+
 ## Flaky tests
 
 - **`AdminCommandsTest`.** Four tests removed disks without waiting for the third replica to be in sync; a partition serves with two. Every test of a partition now starts from a healthy cluster.
