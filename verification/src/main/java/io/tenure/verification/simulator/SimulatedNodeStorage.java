@@ -154,14 +154,18 @@ final class SimulatedNodeStorage implements NodeStorage {
     long byteCount = 0;
     for (String name : getLogDirectory().listFiles()) {
       if (name.startsWith("archive-")) {
-        try (DiskFile file = getLogDirectory().openFile(name)) {
-          byteCount += file.getSize();
-        } catch (IOException e) {
-          throw new UncheckedIOException(e);
-        }
+        byteCount += measureFileBytes(name);
       }
     }
     return byteCount;
+  }
+
+  private long measureFileBytes(String name) {
+    try (DiskFile file = getLogDirectory().openFile(name)) {
+      return file.getSize();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   void flipArchiveBit() {
@@ -191,7 +195,9 @@ final class SimulatedNodeStorage implements NodeStorage {
               byte[] content = getLogDirectory().copyFiles().get(name);
               if (content != null
                   && content.length > 0
-                  && getLogDirectory().listFiles().contains(name)) {
+                  && getLogDirectory().listFiles().contains(name)
+                  // A rewritten file has another size while its rename is in progress.
+                  && measureFileBytes(name) == content.length) {
                 cluster.addTraceLine("%s: a bit of %s flips", node, name);
                 cluster.getCoverage().increment("node.archive_bits_flipped");
                 everDamaged = true;

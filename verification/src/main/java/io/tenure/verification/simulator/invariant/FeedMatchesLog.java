@@ -7,8 +7,12 @@ import io.tenure.protocol.Keys;
 import io.tenure.protocol.log.Effect;
 import io.tenure.protocol.log.EffectKind;
 import io.tenure.protocol.log.LogRecord;
+import io.tenure.protocol.map.Member;
+import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.verification.simulator.CommittedLog;
 import io.tenure.verification.simulator.SimulatedCluster;
+import io.tenure.verification.simulator.SimulatedNode;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -27,6 +31,9 @@ public final class FeedMatchesLog extends Invariant implements FeedCheck {
   private final FeedOptions options;
   private final ReaderPosition[] positions;
   private final long[] maxStartIndexes;
+
+  /** For each partition, the members that every node knew to be in sync at this check's start. */
+  private final List<List<Member>> knownMembers;
 
   /**
    * Creates the check of a reader that is about to be opened at the earliest or the latest change.
@@ -50,6 +57,8 @@ public final class FeedMatchesLog extends Invariant implements FeedCheck {
     this.options = options;
     this.positions = positions;
     this.maxStartIndexes = maxStartIndexes;
+    this.knownMembers =
+        IntStream.range(0, positions.length).mapToObj(this::listKnownMembers).toList();
   }
 
   /** Notes that the call that opened the reader has returned. */
@@ -124,13 +133,30 @@ public final class FeedMatchesLog extends Invariant implements FeedCheck {
   private boolean isHistoryRetained(int partition) {
     // The cursor may lie inside the record of the last delivered change.
     long neededIndex = positions[partition].index + (positions[partition].changeCount > 0 ? 0 : 1);
-    return neededIndex > cluster.getCommittedLog(partition).getHighestDiscardedIndex()
+    CommittedLog log = cluster.getCommittedLog(partition);
+    return neededIndex > log.getHighestDiscardedIndex()
         || cluster.getConfig(partition).inSync().stream()
+            // Below the floor the reader need not wait for a replica that joins after it has asked.
+            .filter(
+                member ->
+                    neededIndex >= log.getFloorIndex()
+                        || knownMembers.get(partition).contains(member))
             .filter(cluster::isRunning)
             .map(member -> cluster.getNode(member.nodeId()))
             // A reader that does not poll sees the error long after the replicas' answers.
             .filter(node -> node.getLog(partition).getDroppedIndex() < neededIndex)
             .anyMatch(node -> node.getFirstRetainedIndex(partition) <= neededIndex);
+  }
+
+  private List<Member> listKnownMembers(int partition) {
+    List<Member> members = new ArrayList<>(cluster.getConfig(partition).inSync());
+    for (SimulatedNode node : cluster.getNodes()) {
+      PartitionConfig known = node.findKnownConfig(partition);
+      if (known != null) {
+        members.retainAll(known.inSync());
+      }
+    }
+    return members;
   }
 
   static Change.Kind toChangeKind(Effect effect) {
