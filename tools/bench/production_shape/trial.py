@@ -1,15 +1,19 @@
 """Runs the factory workload at one rate, and judges it by the latency limits."""
 import collections
+import contextlib
 import json
 import os
 import subprocess
 import sys
+import tempfile
 import time
 from collections.abc import Sequence
 from dataclasses import dataclass
-from typing import Any
+from pathlib import Path
+from typing import Any, TextIO
 
-from .cluster import Cluster, pin_command
+from .cluster import NODE_COUNT, Cluster, pin_command
+from .probes import LOOP_TRACEPOINTS, NODE_TRACEPOINTS, count_events, find_loop_thread, profile_process
 from .usage import COMPONENTS, Sampler, read_collector_stalls, select_cause
 
 OPERATIONS_AT_SCALE_1 = 350_000
@@ -22,6 +26,24 @@ Row = dict[str, Any]
 
 
 @dataclass(frozen=True)
+class Generator:
+    """Two processes on separate CPUs, so that the feed readers do not delay the clients whose latency is measured."""
+
+    launcher: Path
+    load_cores: Sequence[int]
+    reader_cores: Sequence[int]
+    options: Sequence[str]
+
+
+@dataclass(frozen=True)
+class Probes:
+    counters: bool
+    profile_directory: Path | None
+    profile_event: str
+    profiled_processes: Sequence[str]
+
+
+@dataclass(frozen=True)
 class Trial:
     rate_per_core: int
     seconds: list[Row]
@@ -30,8 +52,9 @@ class Trial:
     origin_time: float
 
     def list_misses(self) -> list[str]:
-        misses = [f"{name} p99 {metric['p99_ms']} ms" for name, metric in self.summary["metrics"].items()
-                  if name not in UNLIMITED_METRICS and exceeds_limit(metric["p99_ms"], MAX_FEED_LAG_MILLIS if name == "feed_lag" else MAX_P99_MILLIS)]
+        slow_metrics = [name for name, metric in self.summary["metrics"].items()
+                        if name not in UNLIMITED_METRICS and exceeds_limit(metric["p99_ms"], MAX_FEED_LAG_MILLIS if name == "feed_lag" else MAX_P99_MILLIS)]
+        misses = [f"the p99 of {slow_metrics[0] if len(slow_metrics) == 1 else f'{len(slow_metrics)} metrics'}"] if slow_metrics else []
         counts = {
             "failed requests": self.summary["failures"],
             "failed requests in the warm-up": sum(row["failures"] for row in self.seconds if row["second"] < 0),
@@ -47,32 +70,74 @@ def exceeds_limit(millis: float | None, limit_millis: float) -> bool:
     return millis is None or millis > limit_millis
 
 
-def run_trial(cluster: Cluster, generator_cores: Sequence[int], rate_per_core: int, duration_seconds: int, bench_options: Sequence[str]) -> Trial:
+def run_trial(cluster: Cluster, generator: Generator, probes: Probes, rate_per_core: int, duration_seconds: int) -> Trial:
     core_count = sum(map(len, cluster.node_cores))
-    command = [cluster.shape.launcher, "bench", "--json", "--scale", rate_per_core * core_count / OPERATIONS_AT_SCALE_1,
-               "--duration", f"{duration_seconds}s", *cluster.client_options, *bench_options]
     sampler = Sampler(cluster)
     sampler.start()
+    counts: collections.Counter[str] = collections.Counter()
     rows: list[Row] = []
     origin_time = float("inf")
-    with subprocess.Popen(pin_command(generator_cores, command), stdout=subprocess.PIPE, text=True) as generator:
-        for line in generator.stdout or ():
-            rows.append(json.loads(line))
-            if "second" in rows[-1]:
-                origin_time = min(origin_time, time.time() - rows[-1]["second"] - 1)
-    sampler.stopped.set()
-    sampler.join()
-    cluster.check_processes()
-    if not rows or "metrics" not in rows[-1]:
-        raise SystemExit(f"'tenure bench' exited with code {generator.returncode} and no summary")
-    trial = Trial(rate_per_core, rows[:-1], rows[-1], origin_time)
+    with contextlib.ExitStack() as cleanup:
+        output_directory = cleanup.enter_context(tempfile.TemporaryDirectory(prefix="tenure-trial-"))
+        options = ["--json", "--scale", rate_per_core * core_count / OPERATIONS_AT_SCALE_1, "--duration", f"{duration_seconds}s", "--output", output_directory,
+                   "--reader-shards", 1, "--start-at", int(time.time()), *cluster.client_options, *generator.options]
+        log = cleanup.enter_context(open(log_path := Path(output_directory, "generator.log"), "a"))
+        load = start_shard(generator.launcher, generator.load_cores, [*options, "--shard", "0/2"], subprocess.PIPE, log, cleanup)
+        readers = start_shard(generator.launcher, generator.reader_cores, [*options, "--shard", "1/2"], subprocess.DEVNULL, log, cleanup)
+        running_probes = cleanup.enter_context(contextlib.ExitStack())
+        for line in load.stdout or ():
+            if "second" in (row := json.loads(line)):
+                rows.append(row)
+                origin_time = min(origin_time, time.time() - row["second"] - 1)
+                if row["second"] == -1:
+                    start_probes(probes, cluster, {"load": load.pid, "readers": readers.pid}, f"{rate_per_core}", counts, running_probes)
+                elif row["second"] == duration_seconds - 1:
+                    running_probes.close()
+        sampler.stopped.set()
+        sampler.join()
+        cluster.check_processes()
+        results = [Path(output_directory, f"shard-{index}.result.json") for index in range(2)]
+        for path, process in zip(results, (load, readers), strict=True):
+            process.wait()
+            if not path.exists():
+                raise SystemExit(f"'tenure bench' exited with code {process.returncode} and no result:\n{log_path.read_text()[-1500:]}")
+        generator_cpus = [json.loads(path.read_text())["shards"][0]["cpu_nanos"] / 1e9 / duration_seconds for path in results]
+        merge = subprocess.run([generator.launcher, "bench", "merge", "--json", output_directory], stdout=subprocess.PIPE, text=True)
+    trial = Trial(rate_per_core, rows, json.loads(merge.stdout.splitlines()[-1]), origin_time)
     print_latencies(trial, duration_seconds)
     if trial.summary["failures"]:
         print_goodput(trial)
-    print_costs(trial, sampler, duration_seconds)
+    print_costs(trial, sampler, duration_seconds, generator_cpus)
+    if counts:
+        print_counts(trial, counts)
     print_slow_seconds(trial, sampler, cluster)
     sys.stdout.flush()
     return trial
+
+
+def start_shard(launcher: Path, cores: Sequence[int], options: Sequence[object], stdout: int, log: TextIO, cleanup: contextlib.ExitStack) -> subprocess.Popen[str]:
+    process = cleanup.enter_context(subprocess.Popen(pin_command(cores, [launcher, "bench", *options]), stdout=stdout, stderr=log, text=True))
+    cleanup.callback(process.kill)
+    return process
+
+
+def start_probes(probes: Probes, cluster: Cluster, generator_ids: dict[str, int], label: str, counts: collections.Counter[str], cleanup: contextlib.ExitStack) -> None:
+    node_ids = [cluster.processes[f"node-{index}"].pid for index in range(NODE_COUNT)]
+    if probes.profile_directory:
+        for name, process_id in ({"node-0": node_ids[0]} | generator_ids).items():
+            if name in probes.profiled_processes:
+                cleanup.enter_context(profile_process(process_id, probes.profile_event, probes.profile_directory / f"{name}-{label}.collapsed"))
+    if probes.counters:
+        cleanup.enter_context(count_events(LOOP_TRACEPOINTS, "--tid", [find_loop_thread(process_id) for process_id in node_ids], counts))
+        cleanup.enter_context(count_events(NODE_TRACEPOINTS, "--pid", node_ids, counts))
+        start_time = time.monotonic()
+        cleanup.callback(lambda: counts.update(millis=round((time.monotonic() - start_time) * 1000)))
+
+
+def print_counts(trial: Trial, counts: collections.Counter[str]) -> None:
+    operation_count = max(1, trial.summary["ops_per_second"] * counts["millis"] / 1000)
+    print(f"  a loop polls every {NODE_COUNT * counts['millis'] * 1000 / max(1, counts['polls']):.0f} us. Per 100 operations:",
+          ", ".join(f"{label} {100 * counts[label] / operation_count:.1f}" for label in (*LOOP_TRACEPOINTS, *NODE_TRACEPOINTS)))
 
 
 def print_latencies(trial: Trial, duration_seconds: int) -> None:
@@ -88,14 +153,14 @@ def print_goodput(trial: Trial) -> None:
           *("/".join(f"{sum(row[key] for row in rows) / len(rows) / 1000:.0f}" for key in ("operations", "failures")) for rows in intervals))
 
 
-def print_costs(trial: Trial, sampler: Sampler, duration_seconds: int) -> None:
+def print_costs(trial: Trial, sampler: Sampler, duration_seconds: int, generator_cpus: Sequence[float]) -> None:
     nodes = sampler.compute_shares(trial.origin_time, trial.origin_time + duration_seconds)
     micros = {name: sum(node[name] for node in nodes) * 1e6 / max(1, trial.summary["ops_per_second"]) for name, _, _ in COMPONENTS}
     print(f"  CPU per operation in us (floor): {sum(micros.values()):.1f} ({sum(floor for _, _, floor in COMPONENTS):.1f}):",
           ", ".join(f"{name} {micros[name]:.1f} ({floor})" for name, _, floor in COMPONENTS))
     print(f"  CPUs: servers {sum(node[name] for node in nodes for name in micros):.2f}, busiest event loop {max(node['event loop'] for node in nodes):.2f},"
           f" longest run-queue wait of a loop {max(node['event loop queue'] for node in nodes):.2f},"
-          f" taken by the host {sum(node['steal'] for node in nodes):.2f}, generator {trial.summary['generator_cores']}; load average {os.getloadavg()[0]:.0f}")
+          f" taken by the host {sum(node['steal'] for node in nodes):.2f}, load {generator_cpus[0]:.1f}, readers {generator_cpus[1]:.1f}; load average {os.getloadavg()[0]:.0f}")
 
 
 def print_slow_seconds(trial: Trial, sampler: Sampler, cluster: Cluster) -> None:
