@@ -59,6 +59,9 @@ class Cluster:
     def list_addresses(self, port_offset: int) -> list[str]:
         return [f"127.0.0.1:{self.shape.base_port + port_offset + index}" for index in range(NODE_COUNT)]
 
+    def list_node_process_ids(self) -> list[int]:
+        return [self.processes[f"node-{index}"].pid for index in range(NODE_COUNT)]
+
     def run_command(self, *arguments: object, check: bool = True) -> str:
         return subprocess.run([self.shape.launcher, *map(str, arguments)], stdout=subprocess.PIPE, stderr=None if check else subprocess.DEVNULL, text=True, check=check).stdout
 

@@ -14,6 +14,7 @@ from typing import Any, TextIO
 
 from .cluster import NODE_COUNT, Cluster, pin_command
 from .probes import LOOP_TRACEPOINTS, NODE_TRACEPOINTS, count_events, find_loop_thread, profile_process
+from .stalls import find_critical_threads, print_stalls, record_trace
 from .usage import COMPONENTS, Sampler, read_collector_stalls, select_cause
 
 OPERATIONS_AT_SCALE_1 = 350_000
@@ -38,6 +39,7 @@ class Generator:
 @dataclass(frozen=True)
 class Probes:
     counters: bool
+    stalls: bool
     profile_directory: Path | None
     profile_event: str
     profiled_processes: Sequence[str]
@@ -77,8 +79,11 @@ def run_trial(cluster: Cluster, generator: Generator, probes: Probes, rate_per_c
     counts: collections.Counter[str] = collections.Counter()
     rows: list[Row] = []
     origin_time = float("inf")
+    node_ids = cluster.list_node_process_ids()
+    roles = find_critical_threads(node_ids)
     with contextlib.ExitStack() as cleanup:
-        output_directory = cleanup.enter_context(tempfile.TemporaryDirectory(prefix="tenure-trial-"))
+        # In memory, because a trace on the disk would delay the syncs.
+        output_directory = cleanup.enter_context(tempfile.TemporaryDirectory(prefix="tenure-trial-", dir="/dev/shm" if probes.stalls else None))
         options = ["--json", "--scale", rate_per_core * core_count / OPERATIONS_AT_SCALE_1, "--duration", f"{duration_seconds}s", "--output", output_directory,
                    "--reader-shards", 1, "--start-at", int(time.time()), *cluster.client_options, *generator.options]
         log = cleanup.enter_context(open(log_path := Path(output_directory, "generator.log"), "a"))
@@ -91,6 +96,8 @@ def run_trial(cluster: Cluster, generator: Generator, probes: Probes, rate_per_c
                 origin_time = min(origin_time, time.time() - row["second"] - 1)
                 if row["second"] == -1:
                     start_probes(probes, cluster, {"load": load.pid, "readers": readers.pid}, f"{rate_per_core}", counts, running_probes)
+                    if probes.stalls:
+                        running_probes.enter_context(record_trace(node_ids, roles, [core for cores in cluster.node_cores for core in cores], Path(output_directory)))
                 elif row["second"] == duration_seconds - 1:
                     running_probes.close()
         sampler.stopped.set()
@@ -103,14 +110,16 @@ def run_trial(cluster: Cluster, generator: Generator, probes: Probes, rate_per_c
                 raise SystemExit(f"'tenure bench' exited with code {process.returncode} and no result:\n{log_path.read_text()[-1500:]}")
         generator_cpus = [json.loads(path.read_text())["shards"][0]["cpu_nanos"] / 1e9 / duration_seconds for path in results]
         merge = subprocess.run([generator.launcher, "bench", "merge", "--json", output_directory], stdout=subprocess.PIPE, text=True)
-    trial = Trial(rate_per_core, rows, json.loads(merge.stdout.splitlines()[-1]), origin_time)
-    print_latencies(trial, duration_seconds)
-    if trial.summary["failures"]:
-        print_goodput(trial)
-    print_costs(trial, sampler, duration_seconds, generator_cpus)
-    if counts:
-        print_counts(trial, counts)
-    print_slow_seconds(trial, sampler, cluster)
+        trial = Trial(rate_per_core, rows, json.loads(merge.stdout.splitlines()[-1]), origin_time)
+        print_latencies(trial, duration_seconds)
+        if trial.summary["failures"]:
+            print_goodput(trial)
+        print_costs(trial, sampler, duration_seconds, generator_cpus)
+        if counts:
+            print_counts(trial, counts)
+        print_slow_seconds(trial, sampler, cluster)
+        if probes.stalls:
+            print_stalls(roles, Path(output_directory))
     sys.stdout.flush()
     return trial
 
@@ -122,7 +131,7 @@ def start_shard(launcher: Path, cores: Sequence[int], options: Sequence[object],
 
 
 def start_probes(probes: Probes, cluster: Cluster, generator_ids: dict[str, int], label: str, counts: collections.Counter[str], cleanup: contextlib.ExitStack) -> None:
-    node_ids = [cluster.processes[f"node-{index}"].pid for index in range(NODE_COUNT)]
+    node_ids = cluster.list_node_process_ids()
     if probes.profile_directory:
         for name, process_id in ({"node-0": node_ids[0]} | generator_ids).items():
             if name in probes.profiled_processes:
