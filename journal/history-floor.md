@@ -76,6 +76,19 @@ Another seed lost a trim mark: a full disk cannot wait for a manifest, and lost 
 
 Keeping the history through the deletion of a damaged replica would make rule 4 needless there. It was not built, because the replica would need room for two states.
 
+## The last two deletions without a confirmation
+
+The first version exempted two cases from rule 4, because "writes outrank history". Neither needed the exemption.
+
+| Case | Change | Rejected |
+| --- | --- | --- |
+| A blocked partition needs an outvoted replica | Its log is right and only its state is wrong. The order, which the learner recognizes by `awaitsJoin`, now makes it take a snapshot as after lost records, and that keeps the log. No frame changed, so it also works under an earlier primary | A confirmation by the primary alone: one trim then leaves a gap |
+| A nearly full node has an outdated or unassigned replica | It asks like any other. Its trim mark made it need a complete member, so any gap would have kept its disk full. It now needs only its stored records on the members. Every such deletion was allowed before, as a trim, so the model covers it | Deleting the state and keeping the log: it needs a stored form of a replica without a state |
+
+The cost of the first is room for two states. The cost of the second is that a last copy keeps its state on a full disk until the gap ends.
+
+A node with an unreadable sector was refused for a gap in any partition, since the leader did not know what it stored. Its request now lists the lowest index of each log, and members in a gap report where theirs starts.
+
 ## Results
 
 All on a busy 32-core machine, so none of these is a timing.

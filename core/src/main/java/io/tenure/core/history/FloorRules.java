@@ -39,13 +39,17 @@ record FloorRules(
    * Returns whether one member has all the promised records of {@code requester}, and a second has
    * those that it has not trimmed. With one such member, a single trim would leave a gap with one
    * trim mark, which no raise for space passes. For the same reason a requester with a trim mark
-   * needs a member with the whole history.
+   * needs a member with the whole history, unless it is nearly full: it may trim all its records,
+   * so its deletion only must not take a last copy.
    */
   boolean confirmsDeletion(HistoryReport requester, long floorIndex) {
     long neededIndex =
-        requester.bounds().trimIndex() <= floorIndex
+        requester.nearlyFull() || requester.bounds().trimIndex() <= floorIndex
             ? Math.max(floorIndex, requester.bounds().intactIndex())
             : floorIndex;
+    if (requester.nearlyFull() && neededIndex > requester.lastIndex()) {
+      return true;
+    }
     long keeperCount =
         members.stream()
             .filter(

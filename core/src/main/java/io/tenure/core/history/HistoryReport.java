@@ -4,6 +4,7 @@ import io.tenure.core.store.HistoryBounds;
 import io.tenure.protocol.map.Member;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
+import io.tenure.runtime.Extensions;
 
 /**
  * What one store has of a partition's history.
@@ -14,6 +15,7 @@ import io.tenure.runtime.ByteWriter;
  * @param missingAgeMillis a lower bound on the age of the records before the first index
  * @param copying whether a running store may still supply older records to the sender
  * @param startConfirmed whether the rules of feature level 2 rule out an older retained record
+ * @param nearlyFull whether the sender's free space is below {@code disk_reserve_bytes}
  */
 public record HistoryReport(
     Member sender,
@@ -24,7 +26,10 @@ public record HistoryReport(
     long missingAgeMillis,
     long retentionMillis,
     boolean copying,
-    boolean startConfirmed) {
+    boolean startConfirmed,
+    boolean nearlyFull) {
+  private static final int NEARLY_FULL_TAG = 90;
+
   /** Returns whether the sender keeps every record from {@code index} on, also after a crash. */
   boolean keepsRecordsFrom(long index) {
     return bounds.durable() && bounds.getStartIndex() <= index;
@@ -43,6 +48,7 @@ public record HistoryReport(
     writer.writeVarLong(retentionMillis);
     writer.writeBoolean(copying);
     writer.writeBoolean(startConfirmed);
+    Extensions.writeVarLong(writer, NEARLY_FULL_TAG, nearlyFull ? 1 : 0);
   }
 
   static HistoryReport decode(ByteReader reader) {
@@ -56,6 +62,7 @@ public record HistoryReport(
         reader.readVarLong(),
         reader.readVarLong(),
         reader.readBoolean(),
-        reader.readBoolean());
+        reader.readBoolean(),
+        Extensions.decode(reader).getVarLong(NEARLY_FULL_TAG) != 0);
   }
 }

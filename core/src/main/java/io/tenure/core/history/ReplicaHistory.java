@@ -140,7 +140,8 @@ public final class ReplicaHistory {
         store.getMissingHistoryAge(partition).toMillis(),
         service.getRetention().toMillis(),
         replica.getTransfer().isRepairingHistory(),
-        !store.mayLackHistory(partition));
+        !store.mayLackHistory(partition),
+        store.isNearlyFull());
   }
 
   private @Nullable FloorController findController() {
@@ -162,10 +163,6 @@ public final class ReplicaHistory {
 
   private void requestDeletion(PartitionConfig config) {
     if (service.getNanos() < deletionRetryNanos || replica.getTransfer().isReplacing()) {
-      return;
-    }
-    if (deletionRetryNanos != Long.MIN_VALUE && store.isNearlyFull()) {
-      replica.deleteData(config.epoch()); // A trim needs no confirmation.
       return;
     }
     deletionRetryNanos = Long.MAX_VALUE;

@@ -23,6 +23,7 @@ import io.tenure.core.replication.Replica;
 import io.tenure.core.replication.Secondary;
 import io.tenure.core.state.ClientCall;
 import io.tenure.core.state.PartitionState;
+import io.tenure.core.store.HistoryBounds;
 import io.tenure.core.store.LogStore;
 import io.tenure.protocol.Role;
 import io.tenure.protocol.feed.FeedNotice;
@@ -233,6 +234,10 @@ public final class Replicas implements CommittedLogs {
           report.addMissingHistoryPartitions(partition);
           if (replica.getLog().getState().getHistoryFloor() > 0) {
             report.addFloorGapPartitions(partition);
+            HistoryBounds bounds = logs.getStore().getHistoryBounds(partition);
+            if (bounds.durable()) {
+              report.putFirstIndexesByGapPartition(partition, bounds.getStartIndex());
+            }
           }
         }
         case LIMITED_BY_SPACE -> report.addLimitedHistoryPartitions(partition);

@@ -36,7 +36,7 @@ final class LostRecords {
     this.counters = counters;
   }
 
-  /** Returns whether lost records have committed here, so that only a snapshot can remove them. */
+  /** Returns whether the state has lost records or a wrong row, so that it needs a snapshot. */
   boolean isStateLost() {
     return stateLost;
   }
@@ -44,6 +44,12 @@ final class LostRecords {
   /** Returns the index up to which this replica's applied records are the partition's history. */
   long getLastKeptIndex() {
     return stateLost ? Math.min(lastKeptIndex, log.getAppliedIndex()) : log.getAppliedIndex();
+  }
+
+  /** Notes that the state is wrong, although the records that led to it are right. */
+  void invalidateState() {
+    lastKeptIndex = getLastKeptIndex();
+    stateLost = true;
   }
 
   long getCheckedPrimaryEpoch() {

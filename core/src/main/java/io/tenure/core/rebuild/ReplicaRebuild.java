@@ -238,7 +238,7 @@ final class ReplicaRebuild implements ReplicaTransfer {
     if (log.getAges().isStarted()) {
       log.limitAgesForSnapshot(findCommonIndex(position));
     }
-    long keptIndex = findKeptIndex();
+    long keptIndex = Math.min(findKeptIndex(), position.index());
     beginReplacement();
     installedIndex = position.index();
     log.getState().setSourceNodeId(sourceNodeId);
@@ -337,8 +337,13 @@ final class ReplicaRebuild implements ReplicaTransfer {
   }
 
   @Override
-  public void confirmDiscard(Member learner, boolean urgent, Runnable action) {
-    if (urgent || findLevel2Search() != null) {
+  public void invalidateState() {
+    lostRecords.invalidateState();
+  }
+
+  @Override
+  public void confirmDiscard(Member learner, Runnable action) {
+    if (findLevel2Search() != null) {
       action.run();
     } else {
       history.confirmDiscard(learner, action);

@@ -185,7 +185,10 @@ public final class FollowerStream {
     sendAppend(Append.Order.APPEND, List.of());
   }
 
-  /** Orders the learner to delete its replica, once the members have its history (R23). */
+  /**
+   * Orders the learner to delete its replica, once the members have its history (R23). A blocked
+   * partition cannot confirm that, so its order makes an outvoted learner replace only its state.
+   */
   public void orderDiscard() {
     Membership membership = primary.getMembership();
     int expectedCount = discardCount;
@@ -194,14 +197,18 @@ public final class FollowerStream {
           if (discardCount == expectedCount
               && equals(membership.findStream(getMember()))
               && !membership.hasPendingProposal()
-              && membership.canDiscard(this)) {
+              && membership.canDiscard(this)
+              && (isOutvoted() || !membership.isBlocked())) {
             discardCount++;
             divergence = null;
             sendOrder(Append.Order.DISCARD);
           }
         };
-    boolean urgent = membership.isBlocked() || link.isDiskNearlyFull();
-    primary.getTransfer().confirmDiscard(getMember(), urgent, order);
+    if (membership.isBlocked()) {
+      order.run();
+    } else {
+      primary.getTransfer().confirmDiscard(getMember(), order);
+    }
   }
 
   /** Sends the commit index if no append has carried it. */

@@ -213,6 +213,21 @@ public final class Replica implements ReplicaLog.Listener {
     return transfer.deleteData();
   }
 
+  /**
+   * Carries out an {@code order} to discard. Returns whether a deletion started. The order of a
+   * blocked partition has no confirmation (R23), so the log stays.
+   */
+  boolean discardData(Append order) {
+    if (!order.awaitsJoin() || !map.getMode().hasLevel3()) {
+      return deleteData(order.epoch());
+    }
+    if (order.epoch() >= highestEpoch && log.getLastIndex() > 0) {
+      divergence = null;
+      transfer.invalidateState();
+    }
+    return false;
+  }
+
   public void handleAppend(PrimaryLink link, Append append) {
     if (secondary == null || !secondary.getLink().equals(link)) {
       checkSender(link.getMember(), append);

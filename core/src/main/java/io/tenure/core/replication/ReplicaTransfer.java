@@ -20,7 +20,7 @@ public interface ReplicaTransfer {
   /** Starts to save the records that {@code recoveries} have lost, if there are any (R7). */
   void saveLostRecords(List<RecoveryPoint> recoveries);
 
-  /** Returns whether lost records have committed here, so that only a snapshot can remove them. */
+  /** Returns whether the state has lost records or a wrong row, so that it needs a snapshot. */
   boolean hasLostState();
 
   /** Returns whether the committed record at {@code index} may be one of those. */
@@ -62,12 +62,11 @@ public interface ReplicaTransfer {
   /** Returns the first floor, if this replica has a whole generation that has none, or else 0. */
   long getInitialFloor(long generationIndex);
 
-  /**
-   * Runs {@code action}, at once or later, if the members have the history of {@code learner}.
-   *
-   * @param urgent whether writes or the learner's disk need the deletion, which outranks history
-   */
-  void confirmDiscard(Member learner, boolean urgent, Runnable action);
+  /** Runs {@code action}, at once or later, if the members have the history of {@code learner}. */
+  void confirmDiscard(Member learner, Runnable action);
+
+  /** Makes the next snapshot replace the state even if the log reaches it, and keep the history. */
+  void invalidateState();
 
   /** Returns whether {@code member} may hold history that this replica has yet to copy. */
   boolean isHistorySource(Member member);

@@ -101,7 +101,7 @@ public final class Secondary {
               append.primaryEpoch(),
               append.order() == Append.Order.DOWNLOAD_SNAPSHOT_URGENTLY);
       case DISCARD -> {
-        if (!replica.deleteData(append.epoch())) {
+        if (!replica.discardData(append)) {
           requestResend();
         }
       }

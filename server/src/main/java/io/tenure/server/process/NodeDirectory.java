@@ -138,6 +138,11 @@ final class NodeDirectory implements NodeStorage, Closeable {
     return store;
   }
 
+  /** Returns the log store that this process opened last, which may be closed. */
+  @Nullable DiskLogStore findLastLogStore() {
+    return logStore;
+  }
+
   @Override
   public StateStore openStateStore(NodeContext context) throws IOException {
     StateStore store =

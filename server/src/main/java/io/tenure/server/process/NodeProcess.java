@@ -20,6 +20,7 @@ import io.tenure.server.security.ServerSecurity;
 import io.tenure.server.settings.SettingsBinder;
 import io.tenure.storage.disk.ReadFault;
 import io.tenure.storage.log.DiskFullException;
+import io.tenure.storage.log.DiskLogStore;
 import io.tenure.transport.NettyEventLoop;
 import java.io.Closeable;
 import java.io.File;
@@ -204,15 +205,20 @@ public final class NodeProcess extends ServerProcess {
       NodeContext context,
       List<Address> managers)
       throws IOException {
-    RedundancyRequest request =
+    RedundancyRequest.Builder request =
         RedundancyRequest.newBuilder()
             .setNodeName(config.name())
             .setRetentionMillis(config.settings().retention.toMillis())
-            .putAllSettings(SettingsBinder.formatSharedValues(config.settings()))
-            .build();
+            .putAllSettings(SettingsBinder.formatSharedValues(config.settings()));
+    DiskLogStore logStore = directory.findLastLogStore();
+    if (logStore != null) {
+      request
+          .getStoredLogsBuilder()
+          .putAllIntactIndexesByPartition(logStore.getIntactIndexesByPartition());
+    }
     NettyEventLoop loop = runtime.getLoop();
     CompletableFuture<RedundancyClient> client =
-        loop.submit(() -> new RedundancyClient(context, managers, request));
+        loop.submit(() -> new RedundancyClient(context, managers, request.build()));
     runtime.awaitAny(client);
     Action action = Action.WAIT;
     while (action == Action.WAIT && !isStopping()) {

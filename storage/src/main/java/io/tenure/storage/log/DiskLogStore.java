@@ -21,10 +21,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 
 /**
  * A {@link LogStore} made of one journal for all partitions and an archive. docs/formats/storage.md
@@ -428,6 +430,15 @@ public final class DiskLogStore implements LogStore, Closeable {
    */
   public void setCompactionSource(LongSupplier source) {
     space.setCompactionSource(source);
+  }
+
+  /**
+   * Returns the lowest stored index of each log that has a record. Allowed after {@link #close}.
+   */
+  public Map<Integer, Long> getIntactIndexesByPartition() {
+    return table.getLogs().stream()
+        .filter(log -> getFirstIntactIndex(log.partition) <= log.getLastIndex())
+        .collect(Collectors.toMap(log -> log.partition, log -> getFirstIntactIndex(log.partition)));
   }
 
   /** Returns the size of the archive's files. */

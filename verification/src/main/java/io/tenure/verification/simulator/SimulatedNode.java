@@ -18,6 +18,8 @@ import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.server.process.ClusterDiscovery;
 import io.tenure.server.process.NodeAssembly;
 import io.tenure.server.process.NodeConfig;
+import io.tenure.simulation.SimulatedDisk;
+import io.tenure.simulation.SimulatedMachine;
 import io.tenure.simulation.SimulatedProcess;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -348,6 +350,13 @@ public final class SimulatedNode extends SimulatedServer {
       cluster.addTraceLine("%s: the stored value of %s is altered", this, key);
     }
     return altered;
+  }
+
+  /** From the next start on, the state counts as being on a disk of its own, which is returned. */
+  public SimulatedDisk addStateVolume() {
+    SimulatedMachine volume = cluster.getSimulation().addMachine(getName() + "-state");
+    storage.stateVolume = volume.getDirectory("state");
+    return volume.getDisk();
   }
 
   /** Returns whether a row of {@code partition} is still as {@link #alterStoredValue} left it. */

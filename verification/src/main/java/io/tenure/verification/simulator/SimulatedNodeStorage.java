@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.UnaryOperator;
@@ -48,6 +49,11 @@ final class SimulatedNodeStorage implements NodeStorage {
   private boolean stateRolledBack;
   private boolean everDamaged;
   private @Nullable ObservedLogStore logStore;
+
+  /**
+   * Stands for the state's disk in the measurements of free space, if that is not the journal's.
+   */
+  @Nullable SimulatedDirectory stateVolume;
 
   SimulatedNodeStorage(SimulatedCluster cluster, SimulatedNode node) {
     this.cluster = cluster;
@@ -94,7 +100,12 @@ final class SimulatedNodeStorage implements NodeStorage {
       // Damage to the journal's last batch cannot be told from a torn write (R16).
       history.recordLoss(getIncarnation(), /* detectable= */ false);
     }
-    LogStore store = DiskLogStore.open(context, getLogDirectory(), node.getMachine().getBootId());
+    LogStore store =
+        DiskLogStore.open(
+            context,
+            getLogDirectory(),
+            Objects.requireNonNullElse(stateVolume, getLogDirectory()),
+            node.getMachine().getBootId());
     logsByPartition.values().forEach(log -> log.reset(0, 0, 0));
     for (RecoveredLog log : store.getRecoveredLogs()) {
       getLog(log.partition()).reset(log.base().index(), log.commitIndex(), log.lastIndex());

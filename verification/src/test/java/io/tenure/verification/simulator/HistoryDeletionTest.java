@@ -18,6 +18,7 @@ import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.log.LogRecord;
 import io.tenure.protocol.map.ClusterMode;
 import io.tenure.protocol.map.PartitionConfig;
+import io.tenure.simulation.SimulatedDisk;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -168,7 +169,80 @@ class HistoryDeletionTest extends HistoryScenario {
   }
 
   @Test
-  void keepsDamagedReplicaThatHasRecordsBeforeGap() {
+  void keepsHistoryOfOutvotedReplicaThatBlockedPartitionNeeds() {
+    cluster.getSpec().nodeSettings.scrubInterval = Duration.ofSeconds(3);
+    createGapAfterLogOfSecondary();
+    secondary.start();
+    cluster.runFor(SETTLE_TIME.multipliedBy(2));
+    Runnable reversion = secondary.prepareRowReversion(FIRST_KEY);
+    cluster.awaitResult(client.putAsync(FIRST_KEY, "shipped"));
+    cluster.runFor(SETTLE_TIME);
+    reversion.run();
+    cluster.runFor(SETTLE_TIME);
+    assertThat(cluster.getConfig(0).inSync()).doesNotContain(secondary.getMember());
+    long mismatchCount = cluster.getCount(Counters.Event.SCRUB_MISMATCHES);
+    SimulatedNode other = cluster.getSecondaries(0).getFirst();
+
+    other.kill();
+    cluster.awaitResult(client.putAsync("order/3", "packed"));
+
+    assertThat(cluster.getConfig(0).inSync()).contains(secondary.getMember());
+    assertThat(secondary.getHistoryBounds(0).intactIndex()).isOne();
+    other.start();
+    cluster.runFor(SETTLE_TIME.multipliedBy(2));
+    assertThat(cluster.getConfig(0).inSync()).hasSize(3);
+    assertThat(cluster.getCount(Counters.Event.SCRUB_MISMATCHES)).isEqualTo(mismatchCount);
+  }
+
+  @Test
+  void keepsLastCopyOfOutdatedReplicaOnNearlyFullNode() {
+    SimulatedDisk stateVolume = secondary.addStateVolume();
+    createGapAfterLogOfSecondary();
+    secondary.start();
+    cluster.runFor(SETTLE_TIME);
+
+    stateVolume.setTotalBytes(RESERVE_BYTES / 4);
+    cluster.runFor(SETTLE_TIME);
+    cluster.awaitResult(client.putAsync("order/3", "packed"));
+
+    assertSecondaryKeepsLogUntilLossIsDeclared();
+  }
+
+  @Test
+  void keepsLastCopyOfUnassignedReplicaOnNearlyFullNode() {
+    createGapAfterLogOfSecondary();
+    spare.start();
+    cluster.runUntil(() -> !cluster.getConfig(0).assigned().contains(secondary.getNodeId()));
+
+    secondary.addStateVolume().setTotalBytes(RESERVE_BYTES / 4);
+    secondary.start();
+
+    assertSecondaryKeepsLogUntilLossIsDeclared();
+  }
+
+  @Test
+  void deletesTrimmedReplicaOfNearlyFullNodeDuringGap() {
+    createGapAfterLogOfSecondary();
+    spare.start();
+    cluster.runUntil(() -> !cluster.getConfig(0).assigned().contains(secondary.getNodeId()));
+
+    secondary.setFreeBytes(RESERVE_BYTES / 4);
+    secondary.start();
+
+    cluster.runUntil(() -> secondary.getCounters().getCount(Counters.Event.REPLICAS_DELETED) > 0);
+  }
+
+  private void assertSecondaryKeepsLogUntilLossIsDeclared() {
+    cluster.runFor(Duration.ofMinutes(1));
+    assertThat(secondary.getHistoryBounds(0).intactIndex()).isOne();
+    assertThat(secondary.getCounters().getCount(Counters.Event.REPLICAS_DELETED)).isZero();
+
+    cluster.awaitResult(cluster.getOperator().declareHistoryLost(0));
+    cluster.runUntil(() -> secondary.getLog(0).getLastIndex() == 0);
+  }
+
+  /** Stops {@link #secondary} and the spare node. */
+  private void createGapAfterLogOfSecondary() {
     spare.kill();
     secondary.kill();
     cluster.awaitResult(client.putAsync("order/2", "packed"));
@@ -177,6 +251,11 @@ class HistoryDeletionTest extends HistoryScenario {
     wipeNodes(secondaries.subList(1, 2));
     wipeNodes(List.of(primary));
     rule.remove();
+  }
+
+  @Test
+  void keepsDamagedReplicaThatHasRecordsBeforeGap() {
+    createGapAfterLogOfSecondary();
     secondary.start();
     cluster.runFor(SETTLE_TIME);
     assertThat(secondary.damageStoredRow(FIRST_KEY)).isTrue();

@@ -9,12 +9,14 @@ import io.tenure.core.NodeSettings;
 import io.tenure.core.manager.link.RedundancyClient;
 import io.tenure.core.manager.proto.RedundancyReply;
 import io.tenure.core.manager.proto.RedundancyRequest;
+import io.tenure.core.manager.proto.StoredLogs;
 import io.tenure.protocol.handshake.Hello;
 import io.tenure.protocol.map.ClusterMode;
 import io.tenure.simulation.SimulatedProcess;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -75,6 +77,27 @@ class RedundancyCheckTest {
 
   @Test
   void refusesWhilePeersLackHistoryAboveFloor() throws IOException {
+    createGapOnPeers();
+
+    assertThat(getRefusal(RETENTION)).contains("feed history");
+
+    cluster.awaitResult(cluster.getOperator().declareHistoryLost(0));
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(getRefusal(RETENTION)).isEmpty();
+  }
+
+  @Test
+  void confirmsDuringGapUnlessNodeHasRecordsBeforeIt() throws IOException {
+    createGapOnPeers();
+    long firstIndex = cluster.getPrimary(0).getFirstRetainedIndex(0);
+
+    assertThat(getRefusal(Map.of())).isEmpty();
+    assertThat(getRefusal(Map.of(0, firstIndex))).isEmpty();
+    assertThat(getRefusal(Map.of(0, firstIndex - 1))).contains("feed history");
+  }
+
+  private void createGapOnPeers() throws IOException {
     cluster.awaitResult(cluster.getOperator().finalizeUpgrade());
     writeKeysAndStopNode();
     List<SimulatedNode> peers = cluster.getNodes().stream().filter(SimulatedNode::isAlive).toList();
@@ -84,12 +107,6 @@ class RedundancyCheckTest {
     }
     peers.forEach(SimulatedNode::start);
     cluster.runFor(Duration.ofSeconds(10));
-    assertThat(getRefusal(RETENTION)).contains("feed history");
-
-    cluster.awaitResult(cluster.getOperator().declareHistoryLost(0));
-    cluster.runFor(Duration.ofSeconds(1));
-
-    assertThat(getRefusal(RETENTION)).isEmpty();
   }
 
   private void assertRefusalEndsAfterRetention() {
@@ -112,11 +129,17 @@ class RedundancyCheckTest {
   }
 
   private String getRefusal(Duration retention) {
-    RedundancyRequest request =
+    return getRefusal(RedundancyRequest.newBuilder().setRetentionMillis(retention.toMillis()));
+  }
+
+  private String getRefusal(Map<Integer, Long> intactIndexes) {
+    return getRefusal(
         RedundancyRequest.newBuilder()
-            .setNodeName(node.getName())
-            .setRetentionMillis(retention.toMillis())
-            .build();
+            .setStoredLogs(StoredLogs.newBuilder().putAllIntactIndexesByPartition(intactIndexes)));
+  }
+
+  private String getRefusal(RedundancyRequest.Builder builder) {
+    RedundancyRequest request = builder.setNodeName(node.getName()).build();
     SimulatedProcess process = node.getMachine().startProcess("probe");
     NodeContext context =
         new NodeContext(

@@ -12,6 +12,8 @@ import java.util.Objects;
 
 /** Decides whether other nodes have all the records and feed history that a node has (R16). */
 final class RedundancyCheck {
+  private static final long NO_RECORD = Long.MAX_VALUE;
+
   private final ClusterState state;
   private final NodeLinks links;
 
@@ -56,9 +58,8 @@ final class RedundancyCheck {
   }
 
   /**
-   * Applies R23's rule for a deletion to the members' reports. The node may hold an unassigned log
-   * of any partition. Two members that have trimmed their logs raise the floor, after which one is
-   * complete.
+   * Applies R23's rule for a deletion to the members' reports. Two members that have trimmed their
+   * logs raise the floor, after which one is complete.
    */
   private boolean isHistoryKept(
       List<Member> copies, PartitionConfig config, RedundancyRequest request) {
@@ -66,11 +67,25 @@ final class RedundancyCheck {
       return !config.assigned().contains(state.findNodeId(request.getNodeName()))
           || copies.stream().anyMatch(copy -> hasWholeHistory(copy, config, request));
     }
-    return copies.stream()
-            .map(copy -> links.getHistoryState(copy.nodeId(), config.partition()))
-            .filter(history -> history != HistoryState.MISSING)
-            .count()
-        >= PartitionConfig.MIN_IN_SYNC;
+    long neededIndex =
+        request.hasStoredLogs()
+            ? request
+                .getStoredLogs()
+                .getIntactIndexesByPartitionOrDefault(config.partition(), NO_RECORD)
+            : 0;
+    return neededIndex == NO_RECORD
+        || copies.stream().filter(copy -> hasRecords(copy, config.partition(), neededIndex)).count()
+            >= PartitionConfig.MIN_IN_SYNC;
+  }
+
+  /** Returns whether {@code member} has the promised records from {@code neededIndex} on. */
+  private boolean hasRecords(Member member, int partition, long neededIndex) {
+    long firstIndex =
+        Objects.requireNonNull(links.findSession(member.nodeId()))
+            .replicas
+            .getFirstIndexesByGapPartitionOrDefault(partition, NO_RECORD);
+    return firstIndex <= neededIndex
+        || links.getHistoryState(member.nodeId(), partition) != HistoryState.MISSING;
   }
 
   /**

@@ -50,7 +50,7 @@ final class HistoryVariants {
                 "Snapshot deletes the history",
                 DELETION + "keepsOlderRangeThroughSnapshotAndRestart")
             .replaceSource(
-                "core.rebuild.ReplicaRebuild", "keptIndex = findKeptIndex()", "keptIndex = 0"),
+                "core.rebuild.ReplicaRebuild", "Math.min(findKeptIndex(),", "Math.min(0,"),
         new BrokenVariant(
                 "Replica with lost records keeps none",
                 DELETION + "keepsRecordsBeforeThoseThatRecoveriesMayHaveLost")
@@ -90,7 +90,23 @@ final class HistoryVariants {
                 "Damaged replica is deleted without asking",
                 DELETION + "keepsDamagedReplicaThatHasRecordsBeforeGap")
             .replaceSource(
-                "core.rebuild.ReplicaRebuild", "urgent || findLevel2Search() != null", "true"),
+                "core.rebuild.ReplicaRebuild",
+                "history.confirmDiscard(learner, action);",
+                "action.run();"),
+        new BrokenVariant(
+                "Blocked partition deletes an outvoted replica",
+                DELETION + "keepsHistoryOfOutvotedReplicaThatBlockedPartitionNeeds")
+            .replaceSource("core.replication.Replica", "!order.awaitsJoin()", "true"),
+        new BrokenVariant(
+                "Nearly full node deletes a replica without a confirmation",
+                DELETION + "keepsLastCopyOfOutdatedReplicaOnNearlyFullNode")
+            .replaceSource(
+                "core.history.FloorRules", "neededIndex > requester.lastIndex()", "true"),
+        new BrokenVariant(
+                "Unreadable stores are replaced during any gap",
+                "verification.simulator.RedundancyCheckTest.confirmsDuringGapUnlessNodeHasRecordsBeforeIt")
+            .replaceSource(
+                "core.manager.leader.RedundancyCheck", "firstIndex <= neededIndex", "true"),
         new BrokenVariant(
                 "Trim mark is not stored",
                 FLOOR + "raisesFloorBesideDeadNodeForMarksFromBeforeRestart")
