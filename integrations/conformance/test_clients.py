@@ -52,6 +52,18 @@ def test_scan_reads_every_page(client, observer, key):
     assert client.call("scan", key) == expected
 
 
+def test_scan_continues_with_larger_pages(client, observer):
+    prefix = "{" + uuid.uuid4().hex + "}"
+    expected = [f"{prefix}{index:04}" for index in range(2200)]
+    for start in range(0, len(expected), 100):
+        transaction = observer.begin_transaction()
+        for name in expected[start : start + 100]:
+            transaction.put(name, "")
+        transaction.commit()
+    assert client.call("scan", prefix) == expected
+    assert client.call("scan", prefix, limit=2100) == expected[:2100]
+
+
 def test_range_scan_and_prefix_deletion_cover_all_partitions(client, observer):
     prefix = uuid.uuid4().hex + "/"
     keys = [f"{prefix}{index}" for index in range(10)]

@@ -3,12 +3,20 @@ package tenure
 import (
 	"cmp"
 	"context"
+	"errors"
 	"iter"
 	"math"
+	"net/http"
+	"strconv"
 	"time"
 )
 
-const maxPageSize = 1000
+const (
+	firstPageSize = 1000
+	maxPageSize   = 10_000
+	// The body is a value, and the headers have its version and TTL. Other responses are JSON.
+	rawEntryType = "application/vnd.tenure.entry"
+)
 
 // Entry is a key with its value and version.
 type Entry struct {
@@ -28,6 +36,15 @@ type encodedEntry struct {
 
 func (e encodedEntry) decodeEntry() Entry {
 	return Entry{e.Key, append(e.Binary, e.Text...), e.Version, time.Duration(e.TimeLeftMillis) * time.Millisecond}
+}
+
+// decodeRaw takes the fields from a response of rawEntryType.
+func (e *encodedEntry) decodeRaw(header http.Header, content []byte) error {
+	var versionErr, timeErr error
+	e.Binary = content
+	e.Version, versionErr = strconv.ParseInt(header.Get("Tenure-Version"), 10, 64)
+	e.TimeLeftMillis, timeErr = strconv.ParseInt(header.Get("Tenure-Time-Left-Ms"), 10, 64)
+	return errors.Join(versionErr, timeErr)
 }
 
 // WriteOption adds a condition or a TTL to a write.
@@ -97,8 +114,8 @@ func applyOptions(parameters fields, options []WriteOption) error {
 
 // Get returns nil if key is absent.
 func (c *Client) Get(ctx context.Context, key string) (*Entry, error) {
-	var response encodedEntry
-	err := c.call(ctx, request{method: "GET", target: buildPath("keys", key), repeatable: true}, &response)
+	response := encodedEntry{Key: key}
+	err := c.call(ctx, request{method: "GET", target: buildPath("keys", key), accept: rawEntryType + ", application/json", repeatable: true}, &response)
 	if HasCode(err, "not_found") {
 		return nil, nil
 	}
@@ -189,8 +206,9 @@ func (c *Client) Scan(ctx context.Context, prefix string, options ScanOptions) i
 		query := fields{"prefix": prefix, "reverse": options.Reverse}
 		query.setIfNotEmpty("start_after", options.StartAfter)
 		query.setIfNotEmpty("end_before", options.EndBefore)
-		for remainingCount := cmp.Or(options.Limit, math.MaxInt); remainingCount != 0; {
-			query["limit"] = min(remainingCount, maxPageSize)
+		pageSize := firstPageSize
+		for remainingCount := cmp.Or(options.Limit, math.MaxInt); remainingCount != 0; pageSize = maxPageSize {
+			query["limit"] = min(remainingCount, pageSize)
 			var page struct {
 				Keys           []encodedEntry
 				NextStartAfter string `json:"next_start_after"`

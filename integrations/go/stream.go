@@ -159,16 +159,16 @@ func (s *stream) connect(ctx context.Context) error {
 	} else {
 		r.body = parameters.encodeJSON()
 	}
-	body, err := s.client.sendRequest(ctx, s.endpointIndex, r)
+	response, err := s.client.sendRequest(ctx, s.endpointIndex, r)
 	s.closeConnection = func() {
 		unregister()
 		cancel(nil)
-		if body != nil {
-			body.Close()
+		if response != nil {
+			response.Body.Close()
 		}
 	}
 	if err == nil {
-		s.reader = bufio.NewReader(idleTimeoutReader{body, timer, streamIdleTimeout})
+		s.reader = bufio.NewReader(idleTimeoutReader{response.Body, timer, streamIdleTimeout})
 	}
 	return err
 }

@@ -126,6 +126,7 @@ func buildPath(collection, name string) string {
 type request struct {
 	method, target       string
 	body                 []byte
+	accept               string
 	repeatable           bool   // It needs no idempotency key.
 	sendOnce             bool   // Servers cannot deduplicate it, so an attempt that may still take effect is the last.
 	releaseSecret        string // It replaces the client's.
@@ -206,13 +207,15 @@ func (c *Client) attemptCall(ctx context.Context, index int64, r request, result
 	timeout := cmp.Or(r.attemptTimeout, defaultAttemptTimeout)
 	timer := time.AfterFunc(timeout+r.wait+r.uploadTime, func() { cancel(context.DeadlineExceeded) })
 	defer timer.Stop()
-	body, err := c.sendRequest(ctx, index, r)
+	response, err := c.sendRequest(ctx, index, r)
 	if err != nil {
 		return err
 	}
-	defer body.Close()
-	content, err := io.ReadAll(idleTimeoutReader{body, timer, timeout})
-	if err == nil {
+	defer response.Body.Close()
+	content, err := io.ReadAll(idleTimeoutReader{response.Body, timer, timeout})
+	if entry, isEntry := result.(*encodedEntry); err == nil && isEntry && response.Header.Get("Content-Type") == rawEntryType {
+		err = entry.decodeRaw(response.Header, content)
+	} else if err == nil {
 		err = json.Unmarshal(content, result)
 	}
 	if err != nil {
@@ -221,8 +224,8 @@ func (c *Client) attemptCall(ctx context.Context, index int64, r request, result
 	return nil
 }
 
-// sendRequest returns the body of a response with status 200, and the error of any other.
-func (c *Client) sendRequest(ctx context.Context, index int64, r request) (io.ReadCloser, error) {
+// sendRequest returns a response with status 200, and the error of any other.
+func (c *Client) sendRequest(ctx context.Context, index int64, r request) (*http.Response, error) {
 	if err := context.Cause(c.lifetime); err != nil {
 		return nil, err
 	}
@@ -233,6 +236,9 @@ func (c *Client) sendRequest(ctx context.Context, index int64, r request) (io.Re
 		return nil, wrapError("invalid_argument", err)
 	}
 	httpRequest.Header = c.header.Clone()
+	if r.accept != "" {
+		httpRequest.Header.Set("Accept", r.accept)
+	}
 	if r.releaseSecret != "" {
 		httpRequest.Header.Set("Tenure-Release-Secret", r.releaseSecret)
 	}
@@ -245,7 +251,7 @@ func (c *Client) sendRequest(ctx context.Context, index int64, r request) (io.Re
 		return nil, wrapTransportError(fmt.Errorf("%s: %w", endpoint, err))
 	}
 	if response.StatusCode == http.StatusOK {
-		return response.Body, nil
+		return response, nil
 	}
 	defer response.Body.Close()
 	content, err := io.ReadAll(response.Body)

@@ -34,7 +34,8 @@ from ._transaction import Transaction
 from ._transport import RETRY_WINDOW, Transport, add_query, build_path
 
 CLAIMS_PATH = "/v1/claims"
-MAX_PAGE_SIZE = 1000
+FIRST_PAGE_SIZE = 1000
+MAX_PAGE_SIZE = 10_000
 DEFAULT_PROCESSING_TIMEOUT_MS = 60_000
 MAX_PROCESSING_TIMEOUT = 86_400
 # The server starts a consumer with batches of this size, and adapts them itself.
@@ -110,7 +111,8 @@ class Client:
     def get(self, key: str) -> Entry | None:
         """Returns None if `key` is absent."""
         try:
-            return decode_entry(self._transport.call("GET", build_path("keys", key), repeatable=True))
+            fields = self._transport.call("GET", build_path("keys", key), repeatable=True)
+            return decode_entry(fields | {"key": key})
         except TenureError as error:
             if error.code == "not_found":
                 return None
@@ -166,8 +168,10 @@ class Client:
         query: Json = {"prefix": prefix, "start_after": start_after, "end_before": end_before}
         query["reverse"] = json.dumps(reverse)
         remaining_count = math.inf if limit is None else limit
+        page_size = FIRST_PAGE_SIZE
         while remaining_count > 0:
-            query["limit"] = min(remaining_count, MAX_PAGE_SIZE)
+            query["limit"] = min(remaining_count, page_size)
+            page_size = MAX_PAGE_SIZE
             page = self._transport.call("GET", add_query("/v1/keys", query), repeatable=True)
             yield from map(decode_entry, page["keys"])
             if "next_start_after" not in page:

@@ -26,6 +26,8 @@ MAX_IDLE_CONNECTIONS = 32
 MIN_UPLOAD_BYTES_PER_SECOND = 50_000
 # With it, servers refuse an attempt that arrives after they have forgotten its idempotency key.
 FIRST_ATTEMPT_HEADER = "Tenure-First-Attempt-Ms"
+# The body is a value, and the headers have its version and TTL. Other responses are JSON.
+RAW_ENTRY_TYPE = "application/vnd.tenure.entry"
 AMBIGUOUS_CODES = {"outcome_unknown", "internal"}
 RETRYABLE_CODES = AMBIGUOUS_CODES | {"unavailable", "overloaded"}
 # A server records these results, so they also describe a call's earlier attempts.
@@ -68,6 +70,10 @@ def read_json(response: HTTPResponse) -> Json:
     """Returns the body of a response with status 200, and raises the error of any other."""
     content = response.read()
     try:
+        if response.status == 200 and response.getheader("Content-Type") == RAW_ENTRY_TYPE:
+            time_left_ms = int(response.headers["Tenure-Time-Left-Ms"]) or None
+            version = int(response.headers["Tenure-Version"])
+            return omit_none({"value": content, "version": version, "time_left_ms": time_left_ms})
         fields: Json = json.loads(content)
         if response.status == 200:
             return fields
@@ -193,6 +199,7 @@ class Transport:
         If it is also `cancelable`, the caller recovers from an unknown outcome, so that need not be avoided.
         """
         headers = self._headers | {"Tenure-Release-Secret": release_secret or self._session.get().release_secret}
+        headers["Accept"] = f"{RAW_ENTRY_TYPE}, application/json"
         avoids_ambiguity = send_once and not cancelable
         if not repeatable and not send_once:
             headers["Idempotency-Key"] = secrets.token_hex(16)

@@ -20,7 +20,7 @@ paths:
         - {name: end_before, in: query, description: Stops before this key in the listing's direction., schema: {type: string}}
         - $ref: '#/components/parameters/Prefix'
         - $ref: '#/components/parameters/StartAfter'
-        - $ref: '#/components/parameters/Limit'
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 100}}
       responses:
         '200':
           description: A page, which ends at the limit or after about 1 MiB.
@@ -54,6 +54,7 @@ paths:
           description: 'The key, or only its value for `Accept: application/octet-stream`.'
           headers:
             Tenure-Version: {description: The version of a raw value., schema: {type: integer, format: int64}}
+            Tenure-Time-Left-Ms: {description: "The time left of a raw value's TTL, or 0 without one.", schema: {type: integer, format: int64}}
           content:
             application/json: {schema: {$ref: '#/components/schemas/Key'}}
             application/octet-stream: {schema: {type: string, format: binary}}

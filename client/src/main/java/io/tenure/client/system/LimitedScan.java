@@ -17,17 +17,17 @@ public final class LimitedScan {
   private LimitedScan() {}
 
   /**
-   * Reads keys up to the limit of {@code options}, and at most one after their values have reached
-   * {@code maxValueBytes}. The result completes on the client's event loop, and failing it stops
+   * Reads keys up to the limit of {@code options}, and at most one after they and their values have reached
+   * {@code maxBytes}. The result completes on the client's event loop, and failing it stops
    * the scan.
    */
   public static CompletableFuture<List<KeyValue>> readEntries(
-      TenureClient client, String prefix, ScanOptions options, int maxValueBytes) {
+      TenureClient client, String prefix, ScanOptions options, int maxBytes) {
     ClientEngine engine = Clients.getEngine(client);
     MergedScan<KeyValue> merge =
         KeyScan.createMerge(
             engine, client.getPartitionCount(), prefix, options, Results::toKeyPage);
-    merge.limitValueBytes(maxValueBytes);
+    merge.limitBytes(maxBytes);
     CompletableFuture<List<KeyValue>> entries = new CompletableFuture<>();
     engine.getLoop().execute(() -> merge.readAll(new ArrayList<>(), entries));
     return entries;

@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 public final class KeyApi {
   private static final String OCTET_STREAM = "application/octet-stream";
 
+  /** A raw value with the whole entry in its headers. Servers that predate it answer with JSON. */
+  private static final String RAW_ENTRY = "application/vnd.tenure.entry";
+
   private final GatewayClients clients;
 
   public KeyApi(GatewayClients clients) {
@@ -62,9 +65,14 @@ public final class KeyApi {
           ApiError.NOT_FOUND, "key " + Keys.formatKey(keyBytes) + " does not exist");
     }
     Result.Found found = ResultJson.requireResult(result, Result.Found.class);
-    if (exchange.getHeader("Accept").startsWith(OCTET_STREAM)) {
+    String accept = exchange.getHeader("Accept");
+    if (accept.startsWith(OCTET_STREAM) || accept.startsWith(RAW_ENTRY)) {
       exchange.sendBytes(
-          OCTET_STREAM, found.value(), Map.of("Tenure-Version", Long.toString(found.version())));
+          accept.startsWith(RAW_ENTRY) ? RAW_ENTRY : OCTET_STREAM,
+          found.value(),
+          Map.of(
+              "Tenure-Version", Long.toString(found.version()),
+              "Tenure-Time-Left-Ms", Long.toString(found.remainingTtlMillis())));
       return;
     }
     ObjectNode json =

@@ -25,10 +25,13 @@ import java.util.function.Supplier;
 
 /** The routes that list keys and locks in pages. */
 public final class ListingApi {
-  private static final int MAX_PAGE_SIZE = 1_000;
+  /** Each page of an untagged prefix asks every partition, so a long listing needs large ones. */
+  private static final int MAX_KEY_PAGE_SIZE = 10_000;
+
+  private static final int MAX_LOCK_PAGE_SIZE = 1_000;
   private static final int DEFAULT_PAGE_SIZE = 100;
   private static final int MAX_DELETED_KEYS = 10_000;
-  private static final int MAX_PAGE_BYTES = 1 << 20;
+  private static final int MAX_PAGE_BYTES = 2 << 20;
 
   private final ListingPermits permits = new ListingPermits();
   private final GatewayClients clients;
@@ -42,7 +45,7 @@ public final class ListingApi {
         Route.create(
             "GET",
             "/v1/keys",
-            exchange -> sendPage(exchange, this::listKeys),
+            exchange -> sendPage(exchange, MAX_KEY_PAGE_SIZE, this::listKeys),
             "prefix",
             "start_after",
             "end_before",
@@ -52,7 +55,7 @@ public final class ListingApi {
         Route.create(
             "GET",
             "/v1/locks",
-            exchange -> sendPage(exchange, request -> listLocks(request, _ -> true)),
+            exchange -> sendPage(exchange, MAX_LOCK_PAGE_SIZE, request -> listLocks(request, _ -> true)),
             "prefix",
             "start_after",
             "limit"));
@@ -75,19 +78,20 @@ public final class ListingApi {
   public void sendAvailableLocks(Exchange exchange, Set<Integer> unavailablePartitions) {
     sendPage(
         exchange,
+        MAX_LOCK_PAGE_SIZE,
         request ->
             listLocks(request, partition -> !unavailablePartitions.contains(partition))
                 .put("unavailable_partitions", unavailablePartitions.size()));
   }
 
-  private void sendPage(Exchange exchange, Function<PageRequest, ObjectNode> lister) {
+  private void sendPage(Exchange exchange, int maxLimit, Function<PageRequest, ObjectNode> lister) {
     Parameters query = exchange.getQuery();
     PageRequest request =
         new PageRequest(
             exchange,
             query.getText("prefix", ""),
             query.getText("start_after", ""),
-            (int) query.getLong("limit", 1, MAX_PAGE_SIZE, DEFAULT_PAGE_SIZE));
+            (int) query.getLong("limit", 1, maxLimit, DEFAULT_PAGE_SIZE));
     sendInTurn(exchange, () -> lister.apply(request));
   }
 
@@ -152,7 +156,7 @@ public final class ListingApi {
       if (rows.size() == request.limit || pageBytes >= MAX_PAGE_BYTES) {
         return page.set("next_start_after", rows.get(rows.size() - 1).get("key"));
       }
-      pageBytes += entry.value().length;
+      pageBytes += Conversions.encodeText("key", entry.key()).length + entry.value().length;
       ResultJson.putEntry(
           rows.addObject(),
           entry.key(),

@@ -370,7 +370,8 @@ class HttpApiTest {
           POST   | /v1/transactions | {'operations': [{'delete': 'a'}, {'delete': 'b'}]} | partition
           POST   | /v1/transactions | {}                      | transaction
           GET    | /v1/leases/-1                              | `` | lease
-          GET    | /v1/keys?limit=1001                        | `` | 1000
+          GET    | /v1/keys?limit=10001                       | `` | 10000
+          GET    | /v1/locks?limit=1001                       | `` | 1000
           GET    | /v1/feed?cursor=AAAAAAAA                   | `` | checksum
           GET    | /v1/feed?kinds=puts                        | `` | kinds
           GET    | /v1/feed?partitions=16                     | `` | partition

@@ -122,7 +122,7 @@ public final class MergedScan<T> {
   private final Comparator<byte[]> keyOrder;
   private byte[] lastKey;
   private long remainingCount;
-  private long remainingValueBytes = Long.MAX_VALUE;
+  private long remainingBytes = Long.MAX_VALUE;
 
   /** What the values of one round of fetches may take, or 0 without a limit. */
   private int roundValueBytes;
@@ -199,12 +199,12 @@ public final class MergedScan<T> {
   }
 
   /**
-   * Ends a scan of keys one row after its values have reached {@code maxValueBytes}. Call it before
+   * Ends a scan of keys one row after its keys and values have reached {@code maxBytes}. Call it before
    * the first read.
    */
-  public void limitValueBytes(int maxValueBytes) {
-    remainingValueBytes = maxValueBytes;
-    roundValueBytes = cursorCount == 1 ? 0 : 2 * maxValueBytes;
+  public void limitBytes(int maxBytes) {
+    remainingBytes = maxBytes;
+    roundValueBytes = cursorCount == 1 ? 0 : 2 * maxBytes;
   }
 
   /** Returns the partitions of the scan. Call it before the first read. */
@@ -416,8 +416,8 @@ public final class MergedScan<T> {
     pageBytes += row.getByteCount();
     bufferedBytes -= row.getByteCount();
     lastKey = row.key();
-    remainingValueBytes -= row.valueBytes();
-    remainingCount = Math.min(remainingCount - 1, remainingValueBytes > 0 ? Long.MAX_VALUE : 1);
+    remainingBytes -= row.getByteCount();
+    remainingCount = Math.min(remainingCount - 1, remainingBytes > 0 ? Long.MAX_VALUE : 1);
     enqueueCursor(cursor);
   }
 
