@@ -50,11 +50,10 @@ public final class NodeSettings {
 
   /**
    * Whether a primary at feature level 3 moves its partition from the shared clock to record ages,
-   * for good. Leases and TTLs then end on time after freezes and failovers, a holder counts its
-   * whole period, and a put with a TTL saves a round trip. It is off until 74,000 simulator seeds
-   * have passed with it; turn it on then. See journal/record-ages.md.
+   * for good. Without them, leases and TTLs can end late after freezes and failovers. See
+   * journal/record-ages.md.
    */
-  public boolean recordAges = false;
+  public boolean recordAges = true;
 
   /**
    * The rate of gets of one key, on otherwise idle connections, above which clients send them

@@ -17,8 +17,8 @@ public final class LimitedScan {
   private LimitedScan() {}
 
   /**
-   * Reads keys up to the limit of {@code options}, and at most one after they and their values have reached
-   * {@code maxBytes}. The result completes on the client's event loop, and failing it stops
+   * Reads keys up to the limit of {@code options}, and at most one after they and their values have
+   * reached {@code maxBytes}. The result completes on the client's event loop, and failing it stops
    * the scan.
    */
   public static CompletableFuture<List<KeyValue>> readEntries(

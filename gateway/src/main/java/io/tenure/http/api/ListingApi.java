@@ -55,7 +55,8 @@ public final class ListingApi {
         Route.create(
             "GET",
             "/v1/locks",
-            exchange -> sendPage(exchange, MAX_LOCK_PAGE_SIZE, request -> listLocks(request, _ -> true)),
+            exchange ->
+                sendPage(exchange, MAX_LOCK_PAGE_SIZE, request -> listLocks(request, _ -> true)),
             "prefix",
             "start_after",
             "limit"));

@@ -199,8 +199,8 @@ public final class MergedScan<T> {
   }
 
   /**
-   * Ends a scan of keys one row after its keys and values have reached {@code maxBytes}. Call it before
-   * the first read.
+   * Ends a scan of keys one row after its keys and values have reached {@code maxBytes}. Call it
+   * before the first read.
    */
   public void limitBytes(int maxBytes) {
     remainingBytes = maxBytes;
