@@ -17,7 +17,7 @@ Lowering a window refuses nothing, so it happens early. Shedding loses calls, so
 | The node's queues | The node | `CreditWindow` falls while a caller's calls wait 200 ms, down to one call. Clients of 0.2.0 obey it |
 | A client's socket | The client | `DelayWindow`, by Little's law, after 100 ms in which every response was late |
 | A gateway's connection to a node | The gateway, by its probes | `ChannelWindow` lowers the credits that it forwards |
-| The client's own event loop | The client | `StartDelayShedder` |
+| The client's own event loop | The client | `StartDelayShedder`, which [the submission queue](submission-queue.md) has replaced |
 
 `LoadShedder` needs all of these before it calls a backlog an overload. Each condition has a case of `LoadSheddingTest`.
 

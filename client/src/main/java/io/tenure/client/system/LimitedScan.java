@@ -29,7 +29,7 @@ public final class LimitedScan {
             engine, client.getPartitionCount(), prefix, options, Results::toKeyPage);
     merge.limitBytes(maxBytes);
     CompletableFuture<List<KeyValue>> entries = new CompletableFuture<>();
-    engine.getLoop().execute(() -> merge.readAll(new ArrayList<>(), entries));
+    engine.submitInOrder(() -> merge.readAll(new ArrayList<>(), entries));
     return entries;
   }
 }

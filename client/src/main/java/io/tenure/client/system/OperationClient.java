@@ -102,7 +102,11 @@ public final class OperationClient {
     call.deadlineNanos = loopDeadlineNanos;
     call.ordered = false; // The gateway's callers must not wait for each other.
     call.idempotencyKey = operation.isWrite() || call.isLongPoll() ? key : null;
-    engine.getLoop().execute(() -> engine.startCall(call));
+    if (call.priority == Call.Priority.URGENT) {
+      engine.getLoop().execute(() -> engine.startCall(call));
+    } else {
+      engine.submitInOrder(() -> engine.startCall(call));
+    }
     return future;
   }
 

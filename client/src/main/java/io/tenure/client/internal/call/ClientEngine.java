@@ -107,6 +107,14 @@ public final class ClientEngine {
     return links;
   }
 
+  /**
+   * Runs {@code task} on the loop, after everything that the application has submitted so far.
+   * Thread-safe.
+   */
+  public void submitInOrder(Runnable task) {
+    runtime.submissions().submitTask(task, 0);
+  }
+
   /** Returns the link to a node, directly or through a gateway, or null without its address. */
   public @Nullable NodeLink findLink(int nodeId) {
     Address address = getRoutes().findAddress(nodeId);
@@ -347,7 +355,7 @@ public final class ClientEngine {
   /** Thread-safe and idempotent. */
   public CompletableFuture<Void> close() {
     closing = true;
-    loop.execute(
+    submitInOrder(
         () -> {
           List<Runnable> listeners = List.copyOf(closeListeners);
           closeListeners.clear();

@@ -5,7 +5,7 @@ import io.tenure.client.OverloadedException;
 import io.tenure.client.internal.link.Call;
 import io.tenure.client.internal.support.Errors;
 import io.tenure.client.internal.support.Futures;
-import io.tenure.protocol.ErrorCode;
+import io.tenure.client.internal.support.SubmissionQueue;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.OperationValidator;
 import io.tenure.protocol.request.Result;
@@ -32,11 +32,11 @@ public final class Invoker {
   /** A value up to this size is bounded by {@code maxCallsInFlight}, like the call itself. */
   private static final int FREE_VALUE_BYTES = 1 << 10;
 
-  private static final Result LOOP_REFUSAL =
-      new Result.Failure(
-          ErrorCode.OVERLOADED, "this process starts calls faster than its event loop sends them");
+  /** Bounds the unstarted calls of all clients of a loop, unless one client's limits allow more. */
+  private static final long MIN_BACKLOG_LIMIT_BYTES = 160 << 20;
 
-  private final StartDelayShedder shedder = new StartDelayShedder();
+  private final SubmissionQueue submissions;
+  private final long backlogLimitBytes;
   private final ClientEngine engine;
   private final Predicate<Result> resultReserver = this::tryReserveResult;
   private final int partitionCount;
@@ -46,6 +46,13 @@ public final class Invoker {
   public Invoker(ClientEngine engine, int partitionCount) {
     this.engine = engine;
     this.partitionCount = partitionCount;
+    this.submissions = engine.getRuntime().submissions();
+    ClientOptions options = engine.getOptions();
+    this.backlogLimitBytes =
+        Math.max(
+            MIN_BACKLOG_LIMIT_BYTES,
+            options.getMaxBytesInFlight()
+                + (long) options.getMaxCallsInFlight() * SubmissionQueue.CALL_BYTES);
   }
 
   /** Checks the limits and returns the operation's partition. */
@@ -85,20 +92,9 @@ public final class Invoker {
                         Futures.completeWithResult(future, result, decoder);
                       }));
       call.resultReserver = caller == Caller.ASYNC ? resultReserver : null;
-      long submitNanos = engine.getLoop().getNanos();
-      engine.getLoop().execute(() -> startCall(call, submitNanos));
+      submissions.submitTask(() -> engine.startCall(call), byteCount);
     }
     return future;
-  }
-
-  private void startCall(Call call, long submitNanos) {
-    if (shedder.tryRefuse(submitNanos, engine.getLoop().getNanos())) {
-      engine.getCounters().overloadRefusals.incrementAndGet();
-      engine.getCounters().excessCalls.incrementAndGet();
-      call.listener.onResult(LOOP_REFUSAL, 0);
-    } else {
-      engine.startCall(call);
-    }
   }
 
   /**
@@ -110,7 +106,7 @@ public final class Invoker {
     if (admitCall(byteCount, future)) {
       Futures.addCallbacks(
           future, value -> releaseUsage(byteCount), failure -> releaseUsage(byteCount));
-      engine.getLoop().execute(task);
+      submissions.submitTask(task, byteCount);
     }
     return future;
   }
@@ -119,6 +115,16 @@ public final class Invoker {
   private boolean admitCall(int byteCount, CompletableFuture<?> future) {
     if (engine.isClosing()) {
       future.completeExceptionally(Errors.createClosedException());
+      return false;
+    }
+    long backlogBytes = submissions.getQueuedBytes();
+    if (backlogBytes > backlogLimitBytes) {
+      refuseCall(
+          future,
+          "the calls that wait for this client's event loop take "
+              + backlogBytes
+              + " bytes; the limit is "
+              + backlogLimitBytes);
       return false;
     }
     ClientOptions options = engine.getOptions();
@@ -130,19 +136,23 @@ public final class Invoker {
       return true;
     }
     releaseUsage(byteCount);
+    refuseCall(
+        future,
+        "the client would have "
+            + totalCalls
+            + " calls and "
+            + totalBytes
+            + " bytes in flight; maxCallsInFlight is "
+            + options.getMaxCallsInFlight()
+            + " and maxBytesInFlight is "
+            + options.getMaxBytesInFlight());
+    return false;
+  }
+
+  private void refuseCall(CompletableFuture<?> future, String message) {
     engine.getCounters().overloadRefusals.incrementAndGet();
     engine.getCounters().excessCalls.incrementAndGet();
-    future.completeExceptionally(
-        new OverloadedException(
-            "the client would have "
-                + totalCalls
-                + " calls and "
-                + totalBytes
-                + " bytes in flight; maxCallsInFlight is "
-                + options.getMaxCallsInFlight()
-                + " and maxBytesInFlight is "
-                + options.getMaxBytesInFlight()));
-    return false;
+    future.completeExceptionally(new OverloadedException(message));
   }
 
   /** A get's size is unknown at its admission, so its value is charged on arrival. */

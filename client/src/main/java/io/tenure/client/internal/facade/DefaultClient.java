@@ -546,7 +546,7 @@ final class DefaultClient implements TenureClient {
     return invoker.submitTask(0, future, () -> merge.readAll(new ArrayList<>(), future));
   }
 
-  /** A renewal is exempt from admission. */
+  /** A renewal is exempt from admission, and passes the calls that wait for the event loop. */
   private CompletableFuture<Void> submitRenewal(long leaseId) {
     Operation renewal = new Operation.RenewLease(leaseId);
     int partition = invoker.validateOperation(renewal);

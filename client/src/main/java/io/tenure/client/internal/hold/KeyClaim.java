@@ -88,8 +88,7 @@ public final class KeyClaim {
             future.completeExceptionally(
                 new OutcomeUnknownException(
                     "the client was closed during a claim under " + Keys.formatKey(prefix))));
-    Futures.addCallbacks(
-        future, unused -> {}, failure -> engine.getLoop().execute(this::cancelPoll));
+    Futures.addCallbacks(future, unused -> {}, failure -> engine.submitInOrder(this::cancelPoll));
     sendPoll();
   }
 

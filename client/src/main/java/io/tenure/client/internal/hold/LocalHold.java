@@ -263,7 +263,7 @@ abstract class LocalHold implements Hold, TimedHold {
     // lost, and the release waits for that callback, which may be the caller.
     boolean awaited = isHeld() && !renewer.isLossCallbackRunning();
     if (markReleased()) {
-      engine.getLoop().execute(() -> sendRelease(future));
+      engine.submitInOrder(() -> sendRelease(future));
       if (awaited) {
         return future;
       }

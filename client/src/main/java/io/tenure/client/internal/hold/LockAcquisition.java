@@ -110,7 +110,8 @@ public final class LockAcquisition {
 
   public void start() {
     startNanos = loop.getNanos();
-    Futures.addCallbacks(future, unused -> {}, failure -> loop.execute(this::withdrawClaim));
+    Futures.addCallbacks(
+        future, unused -> {}, failure -> engine.submitInOrder(this::withdrawClaim));
     engine.abortOnClose(future, this::failAsClosed);
     if (future.isDone()) {
       return;

@@ -93,7 +93,7 @@ public final class LockSetAcquisition {
   public void start() {
     startNanos = engine.getLoop().getNanos();
     Futures.addCallbacks(
-        future, unused -> {}, failure -> engine.getLoop().execute(this::withdrawAttempt));
+        future, unused -> {}, failure -> engine.submitInOrder(this::withdrawAttempt));
     engine.abortOnClose(
         future,
         () -> {

@@ -93,7 +93,7 @@ public final class KeyScan implements Scan {
     }
     if (lastPage.isCompletedExceptionally() || isLastPageDelivered()) {
       CompletableFuture<List<KeyValue>> page = new CompletableFuture<>();
-      engine.getLoop().execute(() -> merge.readPage(page));
+      engine.submitInOrder(() -> merge.readPage(page));
       lastPage = page;
     }
     return lastPage;

@@ -59,7 +59,7 @@ public final class OrderedPrefixDeletion extends PrefixDeletion implements Batch
     Futures.addCallbacks(
         future,
         unused -> {},
-        failure -> engine.getLoop().execute(() -> List.copyOf(parts).forEach(Part::leaveQueue)));
+        failure -> engine.submitInOrder(() -> List.copyOf(parts).forEach(Part::leaveQueue)));
     if (mainPart.partitions.cardinality() == 1) {
       engine.getBatches().addWrites(mainPart.queuePartition, mainPart);
     } else {

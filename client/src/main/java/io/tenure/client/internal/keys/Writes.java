@@ -101,15 +101,13 @@ public final class Writes {
     Operation release = Operations.createRelease(grant, secret);
     int partition = invoker.validateOperation(release);
     CompletableFuture<Void> future = new CompletableFuture<>();
-    engine
-        .getLoop()
-        .execute(
-            () ->
-                releasingCalls.startCall(
-                    partition,
-                    release,
-                    Call.Priority.URGENT,
-                    result -> Futures.completeWithResult(future, result, Results::toVoid)));
+    engine.submitInOrder(
+        () ->
+            releasingCalls.startCall(
+                partition,
+                release,
+                Call.Priority.URGENT,
+                result -> Futures.completeWithResult(future, result, Results::toVoid)));
     return future;
   }
 }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param unslewedClock a clock that counts suspend and that NTP does not adjust, or null (R21)
  * @param scanMemory limits what scans and watches buffer
  * @param resultMemory limits the values that wait in {@code callbackExecutor}
+ * @param submissions the calls that wait for {@code loop}
  */
 public record ClientRuntime(
     EventLoop loop,
@@ -23,8 +24,31 @@ public record ClientRuntime(
     LongSupplier nanoTimeOffsets,
     @Nullable LongSupplier unslewedClock,
     SharedMemoryLimit scanMemory,
-    SharedMemoryLimit resultMemory) {
+    SharedMemoryLimit resultMemory,
+    SubmissionQueue submissions) {
   private static final long DEFAULT_LIMIT_BYTES = 64 << 20;
+
+  /** Creates a runtime with a new queue of submissions. */
+  public ClientRuntime(
+      EventLoop loop,
+      Network network,
+      Executor callbackExecutor,
+      LossExecutor lossExecutor,
+      LongSupplier nanoTimeOffsets,
+      @Nullable LongSupplier unslewedClock,
+      SharedMemoryLimit scanMemory,
+      SharedMemoryLimit resultMemory) {
+    this(
+        loop,
+        network,
+        callbackExecutor,
+        lossExecutor,
+        nanoTimeOffsets,
+        unslewedClock,
+        scanMemory,
+        resultMemory,
+        new SubmissionQueue(loop));
+  }
 
   /** Creates the runtime of a simulation. */
   public ClientRuntime(
@@ -53,7 +77,8 @@ public record ClientRuntime(
         nanoTimeOffsets,
         unslewedClock,
         scanMemory,
-        resultMemory);
+        resultMemory,
+        submissions);
   }
 
   public long nanoTimeOffset() {
