@@ -7,6 +7,7 @@ import io.tenure.core.admission.MemoryPool;
 import io.tenure.core.heartbeat.Heartbeats;
 import io.tenure.core.replication.FollowerLink;
 import io.tenure.core.replication.FollowerStream;
+import io.tenure.core.replication.ReplyQueue;
 import io.tenure.core.replication.message.Acknowledgement;
 import io.tenure.core.replication.message.Append;
 import io.tenure.core.replication.message.DigestReport;
@@ -56,6 +57,7 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
   private final Peers peers;
   private final Member member;
   private final PeerDelay delay = new PeerDelay();
+  private final PongWaiters pongWaiters = new PongWaiters();
   private final CatchUpQueue catchUpQueue;
   private final Heartbeats.Target heartbeatTarget;
 
@@ -302,6 +304,11 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
     return false;
   }
 
+  @Override
+  public void awaitPong(ReplyQueue queue, long pingSequence) {
+    pongWaiters.addQueue(queue, pingSequence);
+  }
+
   /**
    * Returns whether a lease from {@code startNanos} covers an observation. This machine's clock
    * omits a freeze, but the caller's estimate includes any freeze after its sample (R21).
@@ -319,6 +326,7 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
 
   void close() {
     disconnect();
+    pongWaiters.requestTicks();
     heartbeatTarget.remove();
   }
 
@@ -356,6 +364,7 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
       deferPing();
     }
     catchUpQueue.startReads();
+    pongWaiters.requestTicks();
   }
 
   /** The delay is sampled at the heartbeat rate while records flow, or while it is long. */
@@ -453,7 +462,8 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
       lastClockComparisonNanos = pong.ping().sentNanos();
       streams.forEach(stream -> stream.compareClocks(pong.clockNanos(), roundTripNanos));
     }
-    peers.releaseConfirmedReplies();
+    // The lease of any pong may cover an observation.
+    pongWaiters.wakeQueues(this, leaseNanos > 0 ? Long.MAX_VALUE : answeredPingSequence);
   }
 
   /**

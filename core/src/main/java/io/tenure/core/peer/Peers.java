@@ -7,7 +7,6 @@ import io.tenure.core.heartbeat.Heartbeats;
 import io.tenure.core.log.DiskLoad;
 import io.tenure.core.replication.FollowerLink;
 import io.tenure.core.replication.Replica;
-import io.tenure.core.replication.ReplyQueue;
 import io.tenure.protocol.Role;
 import io.tenure.protocol.handshake.Hello;
 import io.tenure.protocol.map.ClusterMap;
@@ -19,10 +18,8 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +45,6 @@ public final class Peers implements FollowerLink.Pool {
   private final SilenceTimeout timeouts;
   private final Map<Integer, PeerLink> linksByNodeId = new TreeMap<>();
   private final List<Runnable> throttledTasks = new ArrayList<>();
-  private Set<ReplyQueue> unconfirmedQueues = new LinkedHashSet<>();
   private List<Member> reportedSuspects = List.of();
   private long lastPingSequence;
 
@@ -187,19 +183,6 @@ public final class Peers implements FollowerLink.Pool {
     if (!suspects.equals(reportedSuspects)) {
       reportedSuspects = List.copyOf(suspects);
       listener.onSuspectsChanged(reportedSuspects);
-    }
-  }
-
-  @Override
-  public void awaitPong(ReplyQueue queue) {
-    unconfirmedQueues.add(queue);
-  }
-
-  void releaseConfirmedReplies() {
-    if (!unconfirmedQueues.isEmpty()) {
-      Set<ReplyQueue> queues = unconfirmedQueues;
-      unconfirmedQueues = new LinkedHashSet<>();
-      queues.forEach(ReplyQueue::releaseReplies);
     }
   }
 }

@@ -17,9 +17,6 @@ public interface FollowerLink {
 
     /** Returns the sequence of the last ping on any link. */
     long getLastPingSequence();
-
-    /** Has {@code queue} checked again after the next pong. */
-    void awaitPong(ReplyQueue queue);
   }
 
   Member getMember();
@@ -79,4 +76,10 @@ public interface FollowerLink {
    * @param pingSequence {@link Pool#getLastPingSequence} at the time of the observation
    */
   boolean confirmObservation(long observedNanos, ClockRange clockRange, long pingSequence);
+
+  /**
+   * Calls {@link ReplyQueue#handlePong} once a pong may confirm an observation at {@code
+   * pingSequence}, and {@link ReplyQueue#requestTick} at every tick until then.
+   */
+  void awaitPong(ReplyQueue queue, long pingSequence);
 }

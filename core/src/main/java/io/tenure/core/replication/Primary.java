@@ -72,6 +72,7 @@ public final class Primary implements PrimaryLog {
   private boolean stalled;
   private boolean closed;
   private boolean active;
+  private boolean outstandingAtLastTick;
   private boolean sendDeferred;
   private boolean agesStartRequested;
 
@@ -92,7 +93,7 @@ public final class Primary implements PrimaryLog {
     this.membership =
         new Membership(
             this, config, links, link -> primaries.createStream(this, link), replica.getListener());
-    this.replies = new ReplyQueue(node, runningClock, links, log, membership);
+    this.replies = new ReplyQueue(node, runningClock, links, log, membership, this::markActive);
     this.scrub = new Scrub(node, membership, replica);
     this.advisor = advisorFactory.apply(this);
   }
@@ -365,7 +366,6 @@ public final class Primary implements PrimaryLog {
   @Override
   public void awaitReply(long observedIndex, ClockRange clockRange, Runnable reply) {
     replies.addReply(observedIndex, clockRange, reply);
-    markActive();
   }
 
   @Override
@@ -523,9 +523,19 @@ public final class Primary implements PrimaryLog {
       advanceCommitIndex();
       advisor.detectLag();
       membership.extendWindowIfDue();
-
       markActive();
     }
+    if (outstanding || outstandingAtLastTick) {
+      measureStall();
+      membership.announceBlockage();
+    }
+    outstandingAtLastTick = outstanding;
+    for (FollowerStream stream : membership.getStreams()) {
+      stream.sendCommitIndex();
+    }
+  }
+
+  private void measureStall() {
     long commitDelayNanos =
         commitTimer.measureLagNanos(
             log.getCommitIndex(), log.getLastIndex(), runningClock.getNanos());
@@ -537,10 +547,6 @@ public final class Primary implements PrimaryLog {
         Math.max(
             commitProgressTimer.measureWaitNanos(awaitedIndex, runningClock.getNanos()),
             replies.getDelayNanos());
-    membership.announceBlockage();
-    for (FollowerStream stream : membership.getStreams()) {
-      stream.sendCommitIndex();
-    }
   }
 
   /** Runs a few times per second, and whenever the health of a node changes. */

@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds a primary's replies until every required member has confirmed its role (R8, R21) and the
@@ -36,19 +37,27 @@ public final class ReplyQueue {
   private final Membership membership;
   private final Queue<Reply> unconfirmedReplies = new ArrayDeque<>(0);
   private final Queue<Reply> uncommittedReplies = new PriorityQueue<>(1, COMMIT_ORDER);
+  private final Runnable tickRequester;
+  private final boolean usesLeases;
   private long replyCount;
+
+  /** The one link whose pong has the oldest unconfirmed reply checked again. */
+  private @Nullable FollowerLink awaitedLink;
 
   ReplyQueue(
       NodeContext node,
       RunningClock runningClock,
       FollowerLink.Pool links,
       ReplicaLog log,
-      Membership membership) {
+      Membership membership,
+      Runnable tickRequester) {
     this.node = node;
     this.runningClock = runningClock;
     this.links = links;
     this.log = log;
     this.membership = membership;
+    this.tickRequester = tickRequester;
+    this.usesLeases = !node.settings().readLease.isZero();
   }
 
   boolean canReply(long observedIndex, ClockRange clockRange) {
@@ -57,6 +66,10 @@ public final class ReplyQueue {
         || membership.isHandingOver()) {
       return false;
     }
+    return usesLeases ? useLeases(clockRange) : membership.getRequiredStreams().length == 0;
+  }
+
+  private boolean useLeases(ClockRange clockRange) {
     long nowNanos = node.loop().getNanos();
     boolean leased = true;
     for (FollowerStream stream : membership.getRequiredStreams()) {
@@ -72,13 +85,13 @@ public final class ReplyQueue {
     Reply reply =
         new Reply(
             observedIndex,
-            node.loop().getNanos(),
+            usesLeases ? node.loop().getNanos() : Long.MAX_VALUE,
             membership.isHandingOver() ? ClockRange.NONE : clockRange,
             runningClock.getNanos(),
             links.getLastPingSequence(),
             replyCount++,
             action);
-    if (!confirmReply(reply)) {
+    if (!confirmReply(reply, /* oldest= */ unconfirmedReplies.isEmpty())) {
       node.counters().increment(Counters.Event.READS_DELAYED);
       unconfirmedReplies.add(reply);
       return;
@@ -89,9 +102,28 @@ public final class ReplyQueue {
     }
   }
 
-  public void releaseReplies() {
-    while (!unconfirmedReplies.isEmpty() && confirmReply(unconfirmedReplies.element())) {
-      uncommittedReplies.add(unconfirmedReplies.remove());
+  /** Reports the pong that {@link FollowerLink#awaitPong} has waited for on {@code link}. */
+  public void handlePong(FollowerLink link) {
+    if (link.equals(awaitedLink)) {
+      awaitedLink = null;
+    }
+    releaseReplies();
+  }
+
+  /** Gives the primary the next tick. It needs none for a reply that is confirmed before then. */
+  public void requestTick() {
+    tickRequester.run();
+  }
+
+  void releaseReplies() {
+    while (!unconfirmedReplies.isEmpty()
+        && confirmReply(unconfirmedReplies.element(), /* oldest= */ true)) {
+      Reply reply = unconfirmedReplies.remove();
+      if (uncommittedReplies.isEmpty() && reply.observedIndex <= log.getAppliedIndex()) {
+        reply.action.run();
+      } else {
+        uncommittedReplies.add(reply);
+      }
     }
     while (!uncommittedReplies.isEmpty()
         && uncommittedReplies.element().observedIndex <= log.getAppliedIndex()) {
@@ -125,16 +157,26 @@ public final class ReplyQueue {
   /**
    * Returns whether all required members have confirmed {@code reply}, and asks those that have
    * not.
+   *
+   * @param oldest whether the queue must be woken once {@code reply} may be confirmed
    */
-  private boolean confirmReply(Reply reply) {
-    boolean confirmed = !membership.requiresEndedIncarnation();
+  private boolean confirmReply(Reply reply, boolean oldest) {
+    FollowerStream silentStream = null;
     for (FollowerStream stream : membership.getRequiredStreams()) {
-      confirmed &= confirmWithFollower(reply, stream);
+      if (!confirmWithFollower(reply, stream)) {
+        silentStream = stream;
+      }
     }
-    if (!confirmed) {
-      links.awaitPong(this);
+    if (silentStream == null && !membership.requiresEndedIncarnation()) {
+      return true;
     }
-    return confirmed;
+    if (silentStream == null || silentStream.getLastAcknowledgement() == null) {
+      requestTick(); // It waits for a configuration or an acknowledgement, and both check it again.
+    } else if (oldest && !silentStream.getLink().equals(awaitedLink)) {
+      awaitedLink = silentStream.getLink();
+      awaitedLink.awaitPong(this, reply.pingSequence);
+    }
+    return false;
   }
 
   private static boolean confirmWithFollower(Reply reply, FollowerStream stream) {
