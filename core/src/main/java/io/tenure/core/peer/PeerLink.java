@@ -99,7 +99,12 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
   /** The next sample of {@link #delay} is the first ping above this sequence. */
   private long sampledPingSequence;
 
-  private long nextSampleNanos;
+  /** The first ping from this time on is the next sample. */
+  private long sampleWindowStartNanos;
+
+  /** A ping is sent only for that sample if no read has caused one by this time. */
+  private long sampleWindowEndNanos;
+
   private long lastClockComparisonNanos;
 
   /** The peer's clock minus this node's, at the last comparison. */
@@ -369,7 +374,7 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
 
   /** The delay is sampled at the heartbeat rate while records flow, or while it is long. */
   private boolean isSampleDue(long nowNanos) {
-    return nowNanos >= nextSampleNanos
+    return nowNanos >= sampleWindowEndNanos
         && lastPingSequence == sampledPingSequence
         && (getProgressAgeNanos() < MAX_PING_INTERVAL_NANOS
             || delay.getAverageNanos() > node.settings().slowPeerDelay.toNanos());
@@ -467,19 +472,20 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
   }
 
   /**
-   * One stall delays every ping in flight, and counts once. The interval is random and starts at
-   * the ping, so that the samples do not always fall into the same phase of a periodic delay.
+   * One stall delays every ping in flight, and counts once. Each window has one sample. Its length
+   * is random, so that the samples do not always fall into the same phase of a periodic delay.
    */
   private void sampleDelay(Pong pong, long nowNanos) {
     if (pong.ping().sequence() <= sampledPingSequence) {
       return;
     }
     sampledPingSequence = lastPingSequence;
-    if (pong.ping().sentNanos() >= nextSampleNanos) {
+    if (pong.ping().sentNanos() >= sampleWindowStartNanos) {
       delay.addSample(pong.syncLatencyNanos(), nowNanos);
       long heartbeatNanos = node.settings().heartbeatInterval.toNanos();
-      nextSampleNanos =
-          pong.ping().sentNanos()
+      sampleWindowStartNanos = Math.max(sampleWindowEndNanos, pong.ping().sentNanos());
+      sampleWindowEndNanos =
+          sampleWindowStartNanos
               + node.loop().getRandom().nextLong(heartbeatNanos / 2, heartbeatNanos);
     }
   }
