@@ -50,6 +50,7 @@ public final class FrameTypes {
   public static final int TRANSFER_CHUNK = 56;
   public static final int HISTORY_REQUEST = 60;
   public static final int HISTORY_REPLY = 61;
+  public static final int COMMIT_NOTICE = 76;
 
   // A node's heartbeat thread, and a node or a manager.
   public static final int THREAD_HEARTBEAT = 57;

@@ -16,6 +16,7 @@ import io.tenure.core.replication.message.Pong;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.handshake.Welcome;
+import io.tenure.protocol.handshake.WireSupport;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.NodeInfo;
 import io.tenure.protocol.request.ClockRange;
@@ -25,6 +26,7 @@ import io.tenure.runtime.Connection;
 import io.tenure.runtime.ConnectionHandler;
 import io.tenure.runtime.GrowingTimeout;
 import io.tenure.runtime.MalformedDataException;
+import io.tenure.runtime.Message;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.Set;
@@ -59,6 +61,7 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
   private final PeerDelay delay = new PeerDelay();
   private final PongWaiters pongWaiters = new PongWaiters();
   private final CatchUpQueue catchUpQueue;
+  private final CommitNoticeQueue commitNotices;
   private final Heartbeats.Target heartbeatTarget;
 
   private final Set<FollowerStream> streams = new LinkedHashSet<>();
@@ -70,6 +73,7 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
   private final GrowingTimeout silenceTimeout = new GrowingTimeout();
   private @Nullable Connection connection;
   private boolean established;
+  private long features;
   private boolean pingDeferred;
   private long lastActivityRunningNanos;
   private long lastHeardRunningNanos;
@@ -122,6 +126,7 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
     this.runningClock = runningClock;
     this.timeouts = peers.getTimeouts();
     this.catchUpQueue = new CatchUpQueue(node.loop(), rebuildLimiter);
+    this.commitNotices = new CommitNoticeQueue(node.loop(), this::send);
     this.heartbeatTarget = peers.addHeartbeatTarget(member.nodeId());
     this.lastHeardRunningNanos = runningClock.getNanos();
     this.lastInboundRunningNanos = runningClock.getNanos();
@@ -277,15 +282,24 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
 
   @Override
   public void sendAppend(Append append) {
-    if (connection != null) {
-      connection.send(append);
-    }
+    send(append);
+  }
+
+  @Override
+  public boolean tryQueueCommitNotice(FollowerStream stream) {
+    return (features & WireSupport.COMMIT_NOTICES) != 0 && commitNotices.tryAddStream(stream);
   }
 
   @Override
   public void confirmDigest(DigestReport report) {
+    send(report);
+  }
+
+  /** Sends {@code message}, or drops it if there is no connection. */
+  private void send(Message message) {
     if (connection != null) {
-      connection.send(report);
+      connection.send(message);
+      commitNotices.recordWrite();
     }
   }
 
@@ -369,6 +383,7 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
       deferPing();
     }
     catchUpQueue.startReads();
+    commitNotices.handleTick();
     pongWaiters.requestTicks();
   }
 
@@ -384,7 +399,12 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
   public void onFrame(int type, ByteReader body) {
     lastActivityRunningNanos = runningClock.getNanos();
     if (!established) {
-      completeHandshake(type == FrameTypes.WELCOME && Welcome.decode(body).sender().equals(member));
+      Welcome welcome = type == FrameTypes.WELCOME ? Welcome.decode(body) : null;
+      if (welcome != null && welcome.sender().equals(member)) {
+        completeHandshake(welcome.features());
+      } else {
+        disconnect();
+      }
       return;
     }
     lastAnswerRunningNanos = runningClock.getNanos();
@@ -428,11 +448,8 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
     }
   }
 
-  private void completeHandshake(boolean accepted) {
-    if (!accepted) {
-      disconnect();
-      return;
-    }
+  private void completeHandshake(long agreedFeatures) {
+    features = agreedFeatures;
     established = true;
     silenceTimeout.reset();
     lastHeardRunningNanos = runningClock.getNanos();
@@ -503,7 +520,7 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
       lastPingSequence = peers.takePingSequence();
       lastPingNanos = node.loop().getNanos();
       awaitingSinceNanos = Math.min(awaitingSinceNanos, lastPingNanos);
-      connection.send(new Ping(lastPingSequence, lastPingNanos));
+      send(new Ping(lastPingSequence, lastPingNanos));
     }
   }
 }

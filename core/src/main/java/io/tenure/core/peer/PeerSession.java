@@ -6,6 +6,7 @@ import io.tenure.core.heartbeat.ThreadHeartbeat;
 import io.tenure.core.log.DiskLoad;
 import io.tenure.core.replication.PrimaryLink;
 import io.tenure.core.replication.message.Append;
+import io.tenure.core.replication.message.CommitNotice;
 import io.tenure.core.replication.message.DigestReport;
 import io.tenure.core.replication.message.Ping;
 import io.tenure.core.replication.message.Pong;
@@ -102,6 +103,11 @@ final class PeerSession implements PrimaryLink, ConnectionHandler {
       case FrameTypes.APPEND -> {
         Append append = Append.decode(body);
         peers.getReplica(append.partition()).handleAppend(this, append);
+      }
+      case FrameTypes.COMMIT_NOTICE -> {
+        for (CommitNotice.Entry entry : CommitNotice.decode(body).entries()) {
+          peers.getReplica(entry.partition()).handleCommitNotice(this, entry);
+        }
       }
       case FrameTypes.DIGEST -> {
         DigestReport report = DigestReport.decode(body);

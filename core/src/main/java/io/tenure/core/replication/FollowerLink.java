@@ -46,6 +46,12 @@ public interface FollowerLink {
   void sendAppend(Append append);
 
   /**
+   * Calls {@link FollowerStream#takeCommitNotice} when the connection is next written, or after a
+   * few ticks. Returns false instead if no write is likely, or the follower accepts no notice.
+   */
+  boolean tryQueueCommitNotice(FollowerStream stream);
+
+  /**
    * Returns the follower's {@code report}, which all replicas have confirmed, if it is connected.
    */
   void confirmDigest(DigestReport report);

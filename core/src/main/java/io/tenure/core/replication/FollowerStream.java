@@ -6,6 +6,7 @@ import io.tenure.core.admission.DiskBucket;
 import io.tenure.core.log.ReplicaLog;
 import io.tenure.core.replication.message.Acknowledgement;
 import io.tenure.core.replication.message.Append;
+import io.tenure.core.replication.message.CommitNotice;
 import io.tenure.core.store.LogStore;
 import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.log.LogRecord;
@@ -76,6 +77,10 @@ public final class FollowerStream {
   /** Whether the follower has acknowledged a matching log in this round. */
   private boolean matched;
 
+  /** Whether the last append told the follower that commits wait for it. */
+  private boolean sentAsListed;
+
+  private boolean noticeQueued;
   private @Nullable Divergence divergence;
   private int discardCount;
 
@@ -213,10 +218,45 @@ public final class FollowerStream {
 
   /** Sends the commit index if no append has carried it. */
   void sendCommitIndex() {
-    if (mode == Mode.STREAMING
-        && sentCommitIndex < Math.min(getStatedCommitIndex(), sentPosition.index())) {
+    if (!noticeQueued && hasUnsentCommitIndex()) {
       sendAppend(Append.Order.COMMIT, List.of());
     }
+  }
+
+  /** Lets the link's next write carry the commit index, which saves {@link #sendCommitIndex}. */
+  void queueCommitNotice() {
+    noticeQueued = noticeQueued || (acceptsCommitNotice() && link.tryQueueCommitNotice(this));
+  }
+
+  /** Returns the commit index for the link to send, or null if an append carries it. */
+  public CommitNotice.@Nullable Entry takeCommitNotice() {
+    noticeQueued = false;
+    if (!acceptsCommitNotice()) {
+      sendCommitIndex();
+      return null;
+    }
+    if (!hasUnsentCommitIndex()) {
+      return null;
+    }
+    statedCommitIndex = log.getCommitIndex();
+    sentCommitIndex = Math.min(statedCommitIndex, sentPosition.index());
+    return new CommitNotice.Entry(log.getPartition(), round, statedCommitIndex);
+  }
+
+  /**
+   * A notice has no time and gets no answer. So it suits neither a learner nor a follower on the
+   * shared clock (R11).
+   */
+  private boolean acceptsCommitNotice() {
+    return sentAsListed
+        && log.getAges().isStarted()
+        && syncedIndex >= log.getAges().getStartIndex()
+        && isListed();
+  }
+
+  private boolean hasUnsentCommitIndex() {
+    return mode == Mode.STREAMING
+        && sentCommitIndex < Math.min(getStatedCommitIndex(), sentPosition.index());
   }
 
   public void sendRecords() {
@@ -451,6 +491,7 @@ public final class FollowerStream {
     if (!records.isEmpty()) {
       sentPosition = records.getLast().getPosition();
     }
+    sentAsListed = timeOrder == Append.TimeOrder.RAISE;
     statedCommitIndex = commitIndex;
     sentCommitIndex = Math.min(commitIndex, sentPosition.index());
   }

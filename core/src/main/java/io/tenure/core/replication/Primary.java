@@ -459,7 +459,7 @@ public final class Primary implements PrimaryLog {
     }
     syncedIndex = Math.min(syncedIndex, membership.getConfig().window().limitIndex());
     if (syncedIndex >= Math.max(epochStartIndex, getAgesIndex())) {
-      log.advanceCommitIndex(syncedIndex);
+      commitRecords(syncedIndex);
     }
     replies.releaseReplies();
     ttlConfirmations.startHeldRequests();
@@ -474,6 +474,15 @@ public final class Primary implements PrimaryLog {
       log.getState().startServing(this);
       requestTimeProofs();
       replica.getListener().onServingChanged(log.getPartition(), List.of());
+    }
+  }
+
+  private void commitRecords(long index) {
+    if (index > log.getCommitIndex()) {
+      log.advanceCommitIndex(index);
+      for (FollowerStream stream : membership.getStreams()) {
+        stream.queueCommitNotice();
+      }
     }
   }
 

@@ -6,6 +6,7 @@ import io.tenure.core.NodeSettings;
 import io.tenure.core.log.ReplicaLog;
 import io.tenure.core.replication.message.Acknowledgement;
 import io.tenure.core.replication.message.Append;
+import io.tenure.core.replication.message.CommitNotice;
 import io.tenure.core.replication.message.DigestReport;
 import io.tenure.core.store.DataDamagedException;
 import io.tenure.protocol.log.LogRecord;
@@ -255,6 +256,12 @@ public final class Replica implements ReplicaLog.Listener {
       hadRole = true;
     }
     secondary.handleAppend(append);
+  }
+
+  public void handleCommitNotice(PrimaryLink link, CommitNotice.Entry notice) {
+    if (secondary != null && secondary.getLink().equals(link)) {
+      secondary.handleCommitNotice(notice);
+    }
   }
 
   private void checkSender(Member sender, Append append) {

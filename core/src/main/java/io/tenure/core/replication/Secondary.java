@@ -5,6 +5,7 @@ import io.tenure.core.NodeContext;
 import io.tenure.core.log.ReplicaLog;
 import io.tenure.core.replication.message.Acknowledgement;
 import io.tenure.core.replication.message.Append;
+import io.tenure.core.replication.message.CommitNotice;
 import io.tenure.protocol.log.LogRecord;
 import io.tenure.runtime.MalformedDataException;
 import java.util.List;
@@ -105,6 +106,17 @@ public final class Secondary {
           requestResend();
         }
       }
+    }
+  }
+
+  /** Commits only records that the appends of the same round have shown to match. */
+  void handleCommitNotice(CommitNotice.Entry notice) {
+    if (notice.round() == round
+        && listed
+        && !resendRequested
+        && !transfer.isReplacing()
+        && !transfer.hasLostState()) {
+      log.advanceCommitIndex(Math.min(notice.commitIndex(), matchedIndex));
     }
   }
 

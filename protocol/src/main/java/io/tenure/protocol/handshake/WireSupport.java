@@ -11,7 +11,11 @@ public record WireSupport(int minVersion, int maxVersion, long features) {
   /** The feature of a server that accepts the heartbeats of a node's heartbeat thread. */
   public static final long THREAD_HEARTBEATS = 1L << 0;
 
-  public static final WireSupport CURRENT = new WireSupport(2, 2, THREAD_HEARTBEATS);
+  /** The feature of a node that accepts the commit indexes of many partitions in one frame. */
+  public static final long COMMIT_NOTICES = 1L << 4;
+
+  public static final WireSupport CURRENT =
+      new WireSupport(2, 2, THREAD_HEARTBEATS | COMMIT_NOTICES);
 
   /** Returns the highest version and the features that both ends support, or null. */
   public @Nullable WireSupport negotiateWith(WireSupport peer) {
