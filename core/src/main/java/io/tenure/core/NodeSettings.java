@@ -56,6 +56,13 @@ public final class NodeSettings {
   public boolean recordAges = true;
 
   /**
+   * Whether this node replicates to a peer with a lower id on that peer's connection, which saves
+   * both a socket write per iteration. Acknowledgements then queue behind the opposite direction's
+   * records. See journal/peer-traffic.md.
+   */
+  public boolean sharePeerConnections = true;
+
+  /**
    * The rate of gets of one key, on otherwise idle connections, above which clients send them
    * through relays.
    */

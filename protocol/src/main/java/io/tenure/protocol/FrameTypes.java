@@ -51,6 +51,7 @@ public final class FrameTypes {
   public static final int HISTORY_REQUEST = 60;
   public static final int HISTORY_REPLY = 61;
   public static final int COMMIT_NOTICE = 76;
+  public static final int DIGEST_CONFIRMATION = 77;
 
   // A node's heartbeat thread, and a node or a manager.
   public static final int THREAD_HEARTBEAT = 57;

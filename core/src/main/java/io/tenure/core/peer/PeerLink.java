@@ -10,6 +10,7 @@ import io.tenure.core.replication.FollowerStream;
 import io.tenure.core.replication.ReplyQueue;
 import io.tenure.core.replication.message.Acknowledgement;
 import io.tenure.core.replication.message.Append;
+import io.tenure.core.replication.message.DigestConfirmation;
 import io.tenure.core.replication.message.DigestReport;
 import io.tenure.core.replication.message.Ping;
 import io.tenure.core.replication.message.Pong;
@@ -22,12 +23,11 @@ import io.tenure.protocol.map.NodeInfo;
 import io.tenure.protocol.request.ClockRange;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.CloseReason;
-import io.tenure.runtime.Connection;
-import io.tenure.runtime.ConnectionHandler;
 import io.tenure.runtime.GrowingTimeout;
 import io.tenure.runtime.MalformedDataException;
 import io.tenure.runtime.Message;
 import java.util.LinkedHashSet;
+import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A lease (R8) belongs to a connection. The peer sends a revocation before any later grant, so
  * the order of frames does the work of a list of revoked partitions.
  */
-public final class PeerLink implements FollowerLink, ConnectionHandler {
+public final class PeerLink implements FollowerLink {
   private static final long MAX_PING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** The partitions' times are compared at once when the peer's clock has gained this much. */
@@ -71,9 +71,8 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
 
   private boolean resumingStreams;
   private final GrowingTimeout silenceTimeout = new GrowingTimeout();
-  private @Nullable Connection connection;
+  private @Nullable PeerConnection connection;
   private boolean established;
-  private long features;
   private boolean pingDeferred;
   private long lastActivityRunningNanos;
   private long lastHeardRunningNanos;
@@ -287,19 +286,26 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
 
   @Override
   public boolean tryQueueCommitNotice(FollowerStream stream) {
-    return (features & WireSupport.COMMIT_NOTICES) != 0 && commitNotices.tryAddStream(stream);
+    return hasFeature(WireSupport.COMMIT_NOTICES) && commitNotices.tryAddStream(stream);
   }
 
   @Override
   public void confirmDigest(DigestReport report) {
-    send(report);
+    send(hasFeature(WireSupport.SHARED_CONNECTION) ? new DigestConfirmation(report) : report);
+  }
+
+  private boolean hasFeature(long feature) {
+    return connection != null && connection.hasFeature(feature);
+  }
+
+  void recordWrite() {
+    commitNotices.recordWrite();
   }
 
   /** Sends {@code message}, or drops it if there is no connection. */
   private void send(Message message) {
     if (connection != null) {
       connection.send(message);
-      commitNotices.recordWrite();
     }
   }
 
@@ -339,8 +345,20 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
 
   void connect() {
     connection = peers.connectToPeer(member.nodeId(), this);
-    connection.prioritizeInput();
     lastActivityRunningNanos = runningClock.getNanos();
+  }
+
+  /** Reconnects on {@code accepted} if it is the peer's newest, and returns whether it did. */
+  boolean tryMoveTo(PeerConnection accepted) {
+    if (!accepted.supersedes(connection)) {
+      return false;
+    }
+    disconnect();
+    connection = accepted;
+    accepted.setLink(this);
+    lastActivityRunningNanos = runningClock.getNanos();
+    completeHandshake();
+    return true;
   }
 
   void close() {
@@ -351,7 +369,7 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
 
   private void disconnect() {
     if (connection != null) {
-      connection.close();
+      connection.closeForLink();
       connection = null;
     }
     blockedStreams.clear();
@@ -395,13 +413,13 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
             || delay.getAverageNanos() > node.settings().slowPeerDelay.toNanos());
   }
 
-  @Override
-  public void onFrame(int type, ByteReader body) {
+  void handleFrame(int type, ByteReader body) {
     lastActivityRunningNanos = runningClock.getNanos();
     if (!established) {
       Welcome welcome = type == FrameTypes.WELCOME ? Welcome.decode(body) : null;
       if (welcome != null && welcome.sender().equals(member)) {
-        completeHandshake(welcome.features());
+        Objects.requireNonNull(connection).setFeatures(welcome.features());
+        completeHandshake();
       } else {
         disconnect();
       }
@@ -427,8 +445,7 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
     }
   }
 
-  @Override
-  public void onWritable() {
+  void handleWritable() {
     resumingStreams = true;
     while (!blockedStreams.isEmpty() && isWritable()) {
       blockedStreams.removeFirst().sendRecords();
@@ -436,8 +453,7 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
     resumingStreams = false;
   }
 
-  @Override
-  public void onClose(CloseReason reason, String detail) {
+  void handleClose(CloseReason reason) {
     boolean wasEstablished = established;
     disconnect();
     if (wasEstablished) {
@@ -448,8 +464,7 @@ public final class PeerLink implements FollowerLink, ConnectionHandler {
     }
   }
 
-  private void completeHandshake(long agreedFeatures) {
-    features = agreedFeatures;
+  private void completeHandshake() {
     established = true;
     silenceTimeout.reset();
     lastHeardRunningNanos = runningClock.getNanos();

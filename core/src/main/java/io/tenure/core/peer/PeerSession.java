@@ -13,33 +13,31 @@ import io.tenure.core.replication.message.Pong;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.map.Member;
 import io.tenure.runtime.ByteReader;
-import io.tenure.runtime.CloseReason;
-import io.tenure.runtime.Connection;
-import io.tenure.runtime.ConnectionHandler;
 import io.tenure.runtime.MalformedDataException;
 import io.tenure.runtime.Message;
 import java.util.concurrent.TimeUnit;
 
 /** The connection on which a peer's primaries reach this node. It grants their read leases. */
-final class PeerSession implements PrimaryLink, ConnectionHandler {
+final class PeerSession implements PrimaryLink {
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final NodeContext node;
   private final RunningClock runningClock;
   private final DiskLoad diskLoad;
   private final Peers peers;
-  private final Connection connection;
+  private final PeerConnection connection;
   private final Member member;
   private long leaseEndNanos;
   private long lastFrameRunningNanos = -1;
   private boolean open = true;
+  private boolean shared;
 
   PeerSession(
       NodeContext node,
       Peers peers,
       RunningClock runningClock,
       DiskLoad diskLoad,
-      Connection connection,
+      PeerConnection connection,
       Member member) {
     this.node = node;
     this.runningClock = runningClock;
@@ -47,7 +45,6 @@ final class PeerSession implements PrimaryLink, ConnectionHandler {
     this.peers = peers;
     this.connection = connection;
     this.member = member;
-    connection.prioritizeInput();
     node.loop().schedule(IDLE_TIMEOUT_NANOS, this::closeIfIdle);
   }
 
@@ -92,8 +89,7 @@ final class PeerSession implements PrimaryLink, ConnectionHandler {
     peers.awaitDisk(task);
   }
 
-  @Override
-  public void onFrame(int type, ByteReader body) {
+  void handleFrame(int type, ByteReader body) {
     if (type == FrameTypes.THREAD_HEARTBEAT) {
       handleThreadHeartbeat(ThreadHeartbeat.decode(body));
       return;
@@ -109,25 +105,26 @@ final class PeerSession implements PrimaryLink, ConnectionHandler {
           peers.getReplica(entry.partition()).handleCommitNotice(this, entry);
         }
       }
-      case FrameTypes.DIGEST -> {
+      case FrameTypes.DIGEST, FrameTypes.DIGEST_CONFIRMATION -> {
         DigestReport report = DigestReport.decode(body);
         peers.getReplica(report.partition()).confirmDigest(report);
       }
-      case FrameTypes.PING -> grantLease(Ping.decode(body));
+      case FrameTypes.PING -> {
+        grantLease(Ping.decode(body));
+        offerConnection();
+      }
       default ->
           throw new MalformedDataException(
               "frame type %d is not valid from a primary".formatted(type));
     }
   }
 
-  @Override
-  public void onClose(CloseReason reason, String detail) {
+  void handleClose() {
     open = false;
   }
 
   @Override
   public void close() {
-    open = false;
     connection.close();
   }
 
@@ -155,6 +152,14 @@ final class PeerSession implements PrimaryLink, ConnectionHandler {
             diskLoad.isReserveLow(),
             node.admission().memory().getRetained().computePeerShareBytes(),
             node.admission().memory().getRetained().computePeerReserveBytes()));
+  }
+
+  /** A ping shows that the peer has completed the handshake, and still uses this connection. */
+  private void offerConnection() {
+    if (!shared && peers.sharesConnectionOf(member)) {
+      PeerLink link = peers.findLink(member);
+      shared = link != null && link.tryMoveTo(connection);
+    }
   }
 
   private void recordActivity() {

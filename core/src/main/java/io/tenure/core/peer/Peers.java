@@ -9,6 +9,7 @@ import io.tenure.core.replication.FollowerLink;
 import io.tenure.core.replication.Replica;
 import io.tenure.protocol.Role;
 import io.tenure.protocol.handshake.Hello;
+import io.tenure.protocol.handshake.WireSupport;
 import io.tenure.protocol.map.ClusterMap;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.NodeInfo;
@@ -47,6 +48,7 @@ public final class Peers implements FollowerLink.Pool {
   private final List<Runnable> throttledTasks = new ArrayList<>();
   private List<Member> reportedSuspects = List.of();
   private long lastPingSequence;
+  private long lastAcceptSequence;
 
   public Peers(
       NodeContext node,
@@ -72,7 +74,23 @@ public final class Peers implements FollowerLink.Pool {
   }
 
   public ConnectionHandler acceptConnection(Connection connection, Hello hello) {
-    return new PeerSession(node, this, runningClock, diskLoad, connection, hello.sender());
+    PeerConnection accepted =
+        new PeerConnection(
+            this,
+            connection,
+            hello.support().features() & WireSupport.CURRENT.features(),
+            ++lastAcceptSequence);
+    accepted.setSession(createSession(accepted, hello.sender()));
+    return accepted;
+  }
+
+  PeerSession createSession(PeerConnection connection, Member member) {
+    return new PeerSession(node, this, runningClock, diskLoad, connection, member);
+  }
+
+  /** Returns whether this node's link to {@code member} moves to a connection from that peer. */
+  boolean sharesConnectionOf(Member member) {
+    return node.settings().sharePeerConnections && member.nodeId() < self.nodeId();
   }
 
   public SilenceTimeout getTimeouts() {
@@ -96,8 +114,11 @@ public final class Peers implements FollowerLink.Pool {
     return map.getNode(nodeId);
   }
 
-  Connection connectToPeer(int nodeId, PeerLink link) {
-    return node.connectToNode(map.getNode(nodeId), Role.REPLICATION, self, link);
+  PeerConnection connectToPeer(int nodeId, PeerLink link) {
+    return new PeerConnection(
+        this,
+        link,
+        handler -> node.connectToNode(map.getNode(nodeId), Role.REPLICATION, self, handler));
   }
 
   Heartbeats.Target addHeartbeatTarget(int nodeId) {

@@ -14,8 +14,11 @@ public record WireSupport(int minVersion, int maxVersion, long features) {
   /** The feature of a node that accepts the commit indexes of many partitions in one frame. */
   public static final long COMMIT_NOTICES = 1L << 4;
 
+  /** The feature of a node that replicates in both directions on one connection. */
+  public static final long SHARED_CONNECTION = 1L << 5;
+
   public static final WireSupport CURRENT =
-      new WireSupport(2, 2, THREAD_HEARTBEATS | COMMIT_NOTICES);
+      new WireSupport(2, 2, THREAD_HEARTBEATS | COMMIT_NOTICES | SHARED_CONNECTION);
 
   /** Returns the highest version and the features that both ends support, or null. */
   public @Nullable WireSupport negotiateWith(WireSupport peer) {

@@ -74,6 +74,7 @@ record RunPlan(
       }
     }
     cluster.nodeSettings.recordAges = upgradeChoices.drawBoolean(0.5);
+    cluster.nodeSettings.sharePeerConnections = upgradeChoices.drawBoolean(0.8);
     return new RunPlan(
         cluster,
         workload,
