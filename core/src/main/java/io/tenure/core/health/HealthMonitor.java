@@ -20,6 +20,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /**
  * Reports a node's measurements of itself and of its peers to the manager leader, keeps that
@@ -36,7 +37,7 @@ public final class HealthMonitor {
   private final DiskLoad diskLoad;
   private final Peers peers;
   private final ManagerLink manager;
-  private final Runnable reviewer;
+  private final Consumer<Boolean> reviewer;
   private final LocalHealth localHealth;
   private final LoopMeter loopMeter;
   private final Map<Integer, PeerHealth> peerHealthByNodeId = new HashMap<>();
@@ -49,7 +50,7 @@ public final class HealthMonitor {
   /**
    * Creates the monitor.
    *
-   * @param reviewer makes every primary review its membership
+   * @param reviewer makes every primary review its membership, at once if its argument is true
    */
   public HealthMonitor(
       NodeContext node,
@@ -58,7 +59,7 @@ public final class HealthMonitor {
       DiskLoad diskLoad,
       Peers peers,
       ManagerLink manager,
-      Runnable reviewer) {
+      Consumer<Boolean> reviewer) {
     this.node = node;
     this.self = self;
     this.clock = clock;
@@ -175,9 +176,10 @@ public final class HealthMonitor {
   }
 
   private void reviewIfDue(long nowNanos) {
-    if (localHealth.takeReviewRequest() || nowNanos >= nextReviewNanos) {
+    boolean requested = localHealth.takeReviewRequest();
+    if (requested || nowNanos >= nextReviewNanos) {
       nextReviewNanos = nowNanos + REVIEW_INTERVAL_NANOS;
-      reviewer.run();
+      reviewer.accept(requested);
     }
   }
 

@@ -48,6 +48,14 @@ import org.jspecify.annotations.Nullable;
 public final class Replicas implements CommittedLogs {
   private static final long REPORT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+  /** A periodic scan visits this many replicas per tick, which takes about 0.1 ms. */
+  private static final int REPLICAS_PER_TICK = 256;
+
+  /** For this long after a change of the map or the manager link, a review takes ten ticks. */
+  private static final long PROMPT_REVIEW_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private static final int PROMPT_REVIEW_TICKS = 10;
+
   /** How long a secondary that gets no map waits for an append before it asks for one. */
   private static final long APPEND_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -77,7 +85,12 @@ public final class Replicas implements CommittedLogs {
   private final Primaries primaries;
   private final @Nullable Replica[] replicasByPartition;
   private final List<Replica> replicas = new ArrayList<>();
+  private final SlicedScan<Replica> review = new SlicedScan<>(replicas, this::reviewReplica);
+  private final SlicedScan<Replica> maintenance = new SlicedScan<>(replicas, this::runMaintenance);
+  private final ReplicaReport.Builder report = ReplicaReport.newBuilder();
+  private final BitSet inSyncPartitions = new BitSet();
   private long nextReportNanos;
+  private long promptReviewEndNanos;
   private long lastAttachedNanos;
 
   /** True from a start before the first placement until all of this node's primaries serve. */
@@ -110,7 +123,7 @@ public final class Replicas implements CommittedLogs {
     this.transfers =
         new Transfers(node, self, map, logs, rebuildLimiter, this::getReplica, peers::isReachable);
     this.health =
-        new HealthMonitor(node, self, runningClock, diskLoad, peers, manager, this::runMaintenance);
+        new HealthMonitor(node, self, runningClock, diskLoad, peers, manager, this::startMaintenance);
     this.stalls = new StallDetector(runningClock, logs, peers);
     this.primaries =
         new Primaries(node, logs, peers, runningClock, rebuildLimiter, health::createAdvisor);
@@ -148,6 +161,7 @@ public final class Replicas implements CommittedLogs {
       }
       peerIds.clear(self.nodeId());
       peers.retainLinks(peerIds);
+      promptReviewEndNanos = node.loop().getNanos() + PROMPT_REVIEW_NANOS;
     }
     deferStartCheck();
   }
@@ -164,21 +178,26 @@ public final class Replicas implements CommittedLogs {
       getReplica(partition).getTransfer().restoreHistory();
     }
     primaries.handleTick(nowNanos);
-    if (nowNanos >= nextReportNanos) {
-      nextReportNanos = nowNanos + REPORT_INTERVAL_NANOS;
-      reviewReplicas();
-    }
+    continueReview(nowNanos);
     peers.resumeThrottledSecondaries();
     health.handleTick(nowNanos, map.getNode(self.nodeId()).suppressed());
+    maintenance.visitSlice(REPLICAS_PER_TICK);
   }
 
-  private void runMaintenance() {
-    long nowNanos = node.loop().getNanos();
-    for (Replica replica : replicas) {
-      Primary primary = replica.getPrimary();
-      if (primary != null) {
-        primary.runMaintenance(nowNanos);
-      }
+  /** Reaches every primary at once only if {@code urgent}. */
+  private void startMaintenance(boolean urgent) {
+    if (urgent || !maintenance.isRunning()) {
+      maintenance.startScan();
+    }
+    if (urgent) {
+      maintenance.visitSlice(Integer.MAX_VALUE);
+    }
+  }
+
+  private void runMaintenance(Replica replica) {
+    Primary primary = replica.getPrimary();
+    if (primary != null) {
+      primary.runMaintenance(node.loop().getNanos());
     }
   }
 
@@ -196,55 +215,87 @@ public final class Replicas implements CommittedLogs {
             .filter(config -> config.primary().equals(self))
             .allMatch(config -> findServingPrimary(config.partition()) != null)) {
       starting = false;
-      reviewReplicas();
+      startReview();
+      reviewSlice(Integer.MAX_VALUE);
     }
   }
 
-  private void reviewReplicas() {
-    stalls.sampleStorage();
-    getHistory().closeExpiredLinks();
-    ReplicaReport.Builder report =
-        ReplicaReport.newBuilder().setImpaired(stalls.isImpaired()).setStarting(starting);
-    BitSet inSyncPartitions = new BitSet();
-    for (Replica replica : replicas) {
-      int partition = replica.getLog().getPartition();
-      Primary primary = replica.getPrimary();
-      if (primary != null) {
-        primary.setSuspended(mayHaveMissedPromotion(partition));
+  /**
+   * A review of many replicas takes longer than {@link #REPORT_INTERVAL_NANOS} while nothing
+   * changes, so that its cost does not grow with their number.
+   */
+  private void continueReview(long nowNanos) {
+    if (nowNanos >= nextReportNanos) {
+      nextReportNanos = nowNanos + REPORT_INTERVAL_NANOS;
+      stalls.sampleStorage();
+      if (!manager.isAttached() || starting || stalls.isImpaired()) {
+        promptReviewEndNanos = nowNanos + PROMPT_REVIEW_NANOS;
       }
-      Secondary secondary = replica.getSecondary();
-      if (secondary != null && getUnconfirmedNanos(secondary) >= APPEND_INTERVAL_NANOS) {
-        secondary.requestAppendIfIdle();
-      }
-      PartitionConfig config = map.findConfig(partition);
-      if (config != null && config.primary().equals(self) && stalls.isStalled(primary)) {
-        report.addStalledPartitions(partition);
-      }
-      if (replica.getLog().getLastIndex() > 0) {
-        report.setStoredReplicaCount(report.getStoredReplicaCount() + 1);
-      }
-      if (config != null && !map.getMode().hasLevel3() && isHistoryShortened(config)) {
-        report.addShortenedHistoryPartitions(partition);
-      }
-      inSyncPartitions.set(partition, config != null && config.inSync().contains(self));
-      switch (replica.getTransfer().reviewHistory()) {
-        case COMPLETE -> {}
-        case SOURCES_EXHAUSTED -> report.addExhaustedHistoryPartitions(partition);
-        case MISSING -> {
-          report.addMissingHistoryPartitions(partition);
-          if (replica.getLog().getState().getHistoryFloor() > 0) {
-            report.addFloorGapPartitions(partition);
-            HistoryBounds bounds = logs.getStore().getHistoryBounds(partition);
-            if (bounds.durable()) {
-              report.putFirstIndexesByGapPartition(partition, bounds.getStartIndex());
-            }
-          }
-        }
-        case LIMITED_BY_SPACE -> report.addLimitedHistoryPartitions(partition);
+      if (!review.isRunning()) {
+        startReview();
       }
     }
-    report.setInSyncPartitions(ByteString.copyFrom(inSyncPartitions.toByteArray()));
-    manager.reportReplicas(report.setRetentionMillis(node.settings().retention.toMillis()).build());
+    reviewSlice(
+        nowNanos < promptReviewEndNanos
+            ? Math.max(REPLICAS_PER_TICK, replicas.size() / PROMPT_REVIEW_TICKS)
+            : REPLICAS_PER_TICK);
+  }
+
+  private void startReview() {
+    getHistory().closeExpiredLinks();
+    report.clear();
+    inSyncPartitions.clear();
+    review.startScan();
+  }
+
+  private void reviewSlice(int maxCount) {
+    if (review.visitSlice(maxCount)) {
+      manager.reportReplicas(
+          report
+              .setImpaired(stalls.isImpaired())
+              .setStarting(starting)
+              .setInSyncPartitions(ByteString.copyFrom(inSyncPartitions.toByteArray()))
+              .setRetentionMillis(node.settings().retention.toMillis())
+              .build());
+    }
+  }
+
+  private void reviewReplica(Replica replica) {
+    int partition = replica.getLog().getPartition();
+    Primary primary = replica.getPrimary();
+    if (primary != null) {
+      primary.setSuspended(mayHaveMissedPromotion(partition));
+    }
+    Secondary secondary = replica.getSecondary();
+    if (secondary != null && getUnconfirmedNanos(secondary) >= APPEND_INTERVAL_NANOS) {
+      secondary.requestAppendIfIdle();
+    }
+    PartitionConfig config = map.findConfig(partition);
+    if (config != null && config.primary().equals(self) && stalls.isStalled(primary)) {
+      report.addStalledPartitions(partition);
+    }
+    if (replica.getLog().getLastIndex() > 0) {
+      report.setStoredReplicaCount(report.getStoredReplicaCount() + 1);
+    }
+    if (config != null && !map.getMode().hasLevel3() && isHistoryShortened(config)) {
+      report.addShortenedHistoryPartitions(partition);
+    }
+    inSyncPartitions.set(partition, config != null && config.inSync().contains(self));
+    switch (replica.getTransfer().reviewHistory()) {
+      case COMPLETE -> {}
+      case SOURCES_EXHAUSTED -> report.addExhaustedHistoryPartitions(partition);
+      case MISSING -> {
+        report.addMissingHistoryPartitions(partition);
+        if (replica.getLog().getState().getHistoryFloor() > 0) {
+          report.addFloorGapPartitions(partition);
+          HistoryBounds bounds = logs.getStore().getHistoryBounds(partition);
+          if (bounds.durable()) {
+            report.putFirstIndexesByGapPartition(partition, bounds.getStartIndex());
+          }
+        }
+      }
+      case LIMITED_BY_SPACE -> report.addLimitedHistoryPartitions(partition);
+    }
   }
 
   /** Returns whether {@code retention_bytes}, or an earlier, lower limit, has deleted history. */

@@ -52,6 +52,10 @@ public final class Membership {
   private @Nullable Proposal proposal;
   private FollowerStream[] streams = {};
   private FollowerStream[] requiredStreams = {};
+
+  /** The links to the in-sync secondaries on other hosts. */
+  private FollowerLink[] remoteSecondaryLinks = {};
+
   private boolean requiresEndedIncarnation = true;
   private boolean announcedBlocked;
 
@@ -202,8 +206,8 @@ public final class Membership {
    * the partition until a learner joins.
    */
   public boolean needsReplacement() {
-    for (FollowerStream stream : streams) {
-      if (isInSync(stream) && !stream.getLink().isSuspected() && isOnOtherHost(stream)) {
+    for (FollowerLink link : remoteSecondaryLinks) {
+      if (!link.isSuspected()) {
         return false;
       }
     }
@@ -253,6 +257,9 @@ public final class Membership {
       }
     }
     streams = newStreams.toArray(new FollowerStream[0]);
+    newStreams.removeIf(stream -> !(isInSync(stream) && isOnOtherHost(stream)));
+    remoteSecondaryLinks = new FollowerLink[newStreams.size()];
+    Arrays.setAll(remoteSecondaryLinks, index -> newStreams.get(index).getLink());
     updateRequiredStreams();
     for (FollowerStream stream : oldStreams) {
       if (findStream(stream.getMember()) == null) {
