@@ -9,6 +9,7 @@ import io.tenure.core.log.ReplicaLogs;
 import io.tenure.core.manager.Proposal;
 import io.tenure.core.replication.message.Acknowledgement;
 import io.tenure.core.replication.message.Append;
+import io.tenure.core.replication.message.CommitNotice;
 import io.tenure.core.state.PartitionState;
 import io.tenure.core.state.StateService;
 import io.tenure.core.store.LogStore;
@@ -190,6 +191,10 @@ final class ReplicaFixture {
             List.of(records),
             /* awaitsJoin= */ false,
             List.of()));
+  }
+
+  void receiveCommitNotice(long round, long commitIndex) {
+    replica.handleCommitNotice(primaryLink, new CommitNotice.Entry(0, round, commitIndex));
   }
 
   /** Returns the calls since the last time. */

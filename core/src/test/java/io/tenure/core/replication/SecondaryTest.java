@@ -79,6 +79,18 @@ class SecondaryTest {
     assertLastAcknowledgement(Acknowledgement.Status.RESEND, 0);
   }
 
+  @Test
+  void commitsOnlyMatchedRecordsOnNotice() {
+    receiveTwoRecords(0);
+    node.receiveAppend(3, FIRST.getPosition(), 0);
+
+    node.receiveCommitNotice(2, 1);
+    assertThat(node.takeCalls()).as("calls after a notice of another round").isEmpty();
+
+    node.receiveCommitNotice(1, 2);
+    assertThat(node.takeCalls()).containsExactly("commit 1");
+  }
+
   private void receiveTwoRecords(long commitIndex) {
     node.receiveAppend(2, LogPosition.ORIGIN, commitIndex, FIRST, SECOND);
     node.syncLog();

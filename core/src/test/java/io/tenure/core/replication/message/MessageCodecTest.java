@@ -161,6 +161,10 @@ class MessageCodecTest {
             new Pong(new Ping(4, 5), 6, 7, true, 9, false, Long.MAX_VALUE, 0), Pong::decode),
         new Example(new DigestReport(1, 2, -3), DigestReport::decode),
         new Example(
+            new CommitNotice(
+                List.of(new CommitNotice.Entry(1, 2, 3), new CommitNotice.Entry(4, 5, 1L << 40))),
+            CommitNotice::decode),
+        new Example(
             new TransferRequest(TransferRequest.Content.HISTORY, 1, 2, 3, true),
             TransferRequest::decode),
         new Example(

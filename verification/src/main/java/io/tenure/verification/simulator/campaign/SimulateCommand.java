@@ -7,6 +7,7 @@ import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.AppenderBase;
 import io.tenure.core.replication.message.Acknowledgement;
 import io.tenure.core.replication.message.Append;
+import io.tenure.core.replication.message.CommitNotice;
 import io.tenure.core.replication.message.TransferRequest;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.feed.FeedNotice;
@@ -169,6 +170,7 @@ public final class SimulateCommand implements Callable<Integer> {
       case FrameTypes.REQUEST -> Request.decode(frame.body());
       case FrameTypes.RESPONSE -> Response.decode(frame.body());
       case FrameTypes.APPEND -> Append.decode(frame.body());
+      case FrameTypes.COMMIT_NOTICE -> CommitNotice.decode(frame.body());
       case FrameTypes.ACKNOWLEDGEMENT -> Acknowledgement.decode(frame.body());
       case FrameTypes.TRANSFER_REQUEST -> TransferRequest.decode(frame.body());
       case FrameTypes.FEED_SUBSCRIBE -> FeedSubscribe.decode(frame.body());

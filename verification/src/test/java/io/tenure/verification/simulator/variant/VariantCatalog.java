@@ -15,6 +15,7 @@ final class VariantCatalog {
     return Stream.of(
             PromiseVariants.listVariants(),
             CommitVariants.listVariants(),
+            ConfirmationVariants.listVariants(),
             FeedVariants.listVariants(),
             HistoryVariants.listVariants(),
             HoldVariants.listVariants(),

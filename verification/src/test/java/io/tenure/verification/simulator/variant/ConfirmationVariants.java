@@ -1,0 +1,37 @@
+package io.tenure.verification.simulator.variant;
+
+import java.util.List;
+
+/** Defects in the confirmation of reads (R8), and in the frames that share a peer's connection. */
+final class ConfirmationVariants {
+  private static final String REPLIES = "core.replication.ReplyQueue";
+  private static final String SECONDARY = "core.replication.Secondary";
+
+  private ConfirmationVariants() {}
+
+  static List<BrokenVariant> listVariants() {
+    return List.of(
+        new BrokenVariant(
+                "A ping in flight confirms a later read",
+                "ConfirmationRulesTest.acceptsNoPongForPingFromBeforeRead")
+            .replaceSource(
+                "core.peer.PeerLink",
+                "|| answeredPingSequence > pingSequence",
+                "|| (answeredPingSequence > 0 && awaitingSinceNanos == NOT_AWAITING)"),
+        new BrokenVariant(
+                "A secondary revokes nothing", "ConfirmationRulesTest.revokesAheadOfLaterPong")
+            .replaceSource("core.replication.Replica", "revokeLease(secondary.getLink());", ""),
+        new BrokenVariant(
+                "An acknowledgement outlasts its connection",
+                "ConfirmationRulesTest.needsAcknowledgementOnNewConnection")
+            .replaceSource("core.replication.FollowerStream", "lastAcknowledgement = null;", ""),
+        new BrokenVariant("One member confirms a read", "ConfirmationRulesTest.needsEveryMember")
+            .replaceSource(
+                REPLIES, "silentStream = stream; }", "silentStream = stream; } else { return true; }"),
+        new BrokenVariant(
+                "A commit notice covers records that may not match",
+                "core.replication.SecondaryTest.commitsOnlyMatchedRecordsOnNotice")
+            .replaceSource(
+                SECONDARY, "Math.min(notice.commitIndex(), matchedIndex)", "notice.commitIndex()"));
+  }
+}
