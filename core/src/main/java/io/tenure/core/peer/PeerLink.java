@@ -339,7 +339,8 @@ public final class PeerLink implements FollowerLink {
    * omits a freeze, but the caller's estimate includes any freeze after its sample (R21).
    */
   private boolean isCovered(long startNanos, long observedNanos, ClockRange clockRange) {
-    return clockRange.sampleNanos() < startNanos
+    return leaseNanos > 0
+        && clockRange.sampleNanos() < startNanos
         && Math.max(observedNanos, clockRange.upperEstimateNanos()) < startNanos + leaseNanos;
   }
 

@@ -86,7 +86,7 @@ public final class ReplyQueue {
         new Reply(
             observedIndex,
             usesLeases ? node.loop().getNanos() : Long.MAX_VALUE,
-            !usesLeases || membership.isHandingOver() ? ClockRange.NONE : clockRange,
+            membership.isHandingOver() ? ClockRange.NONE : clockRange,
             runningClock.getNanos(),
             links.getLastPingSequence(),
             replyCount++,

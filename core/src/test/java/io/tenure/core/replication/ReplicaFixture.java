@@ -298,6 +298,7 @@ final class ReplicaFixture {
         PrimaryLink.class,
         (name, arguments) ->
             switch (name) {
+              case "equals" -> true; // There is one such link.
               case "getMember" -> MEMBERS.get(1);
               case "send" -> acknowledgements.add((Acknowledgement) arguments[0]);
               default -> null;
