@@ -123,7 +123,8 @@ public final class Replicas implements CommittedLogs {
     this.transfers =
         new Transfers(node, self, map, logs, rebuildLimiter, this::getReplica, peers::isReachable);
     this.health =
-        new HealthMonitor(node, self, runningClock, diskLoad, peers, manager, this::startMaintenance);
+        new HealthMonitor(
+            node, self, runningClock, diskLoad, peers, manager, this::startMaintenance);
     this.stalls = new StallDetector(runningClock, logs, peers);
     this.primaries =
         new Primaries(node, logs, peers, runningClock, rebuildLimiter, health::createAdvisor);

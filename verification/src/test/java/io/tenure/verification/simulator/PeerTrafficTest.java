@@ -89,7 +89,7 @@ class PeerTrafficTest {
     int readCount = 40;
 
     for (int i = 0; i < readCount; i++) {
-      client.putAsync(findKey(lowerNode), "value");
+      var _ = client.putAsync(findKey(lowerNode), "value");
       cluster.awaitResult(client.getAsync(findKey(lowerNode)));
       cluster.runFor(Duration.ofMillis(40));
     }
@@ -104,7 +104,7 @@ class PeerTrafficTest {
         FrameRules.selectFrames(lowerNode, higherNode, FrameTypes.APPEND);
     cluster.awaitResult(client.getAsync(findKey(higherNode)));
     FrameRules.Rule hold = rules.holdFrames(appends);
-    client.putAsync(findKey(lowerNode), "value");
+    var _ = client.putAsync(findKey(lowerNode), "value");
     cluster.runUntil(hold::hasMatched);
 
     CompletableFuture<?> read = client.getAsync(findKey(higherNode));
@@ -119,9 +119,9 @@ class PeerTrafficTest {
   private void readAndWriteFor(Duration duration) {
     for (int step = 0; step < duration.toMillis() / 5; step++) {
       for (SimulatedNode node : cluster.getNodes()) {
-        client.getAsync(findKey(node));
+        var _ = client.getAsync(findKey(node));
         if (step % 10 == 0) {
-          client.putAsync(findKey(node), "value");
+          var _ = client.putAsync(findKey(node), "value");
         }
       }
       cluster.runFor(Duration.ofMillis(5));

@@ -6,7 +6,9 @@ import io.tenure.runtime.ByteWriter;
 import io.tenure.runtime.Message;
 import java.util.List;
 
-/** The commit indexes of any number of partitions, for a secondary that gets no append with them. */
+/**
+ * The commit indexes of any number of partitions, for a secondary that gets no append with them.
+ */
 public record CommitNotice(List<Entry> entries) implements Message {
   /** The commit index of one partition, for the stream's {@code round} on this connection. */
   public record Entry(int partition, long round, long commitIndex) {

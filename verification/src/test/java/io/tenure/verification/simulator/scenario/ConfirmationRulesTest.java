@@ -26,7 +26,8 @@ class ConfirmationRulesTest extends ScriptedPartition {
     deposeNodeA();
     rules.holdFrames(
         frame ->
-            frame.type() == FrameTypes.ACKNOWLEDGEMENT && frame.target().equals(nodeA.getMachine()));
+            frame.type() == FrameTypes.ACKNOWLEDGEMENT
+                && frame.target().equals(nodeA.getMachine()));
 
     CompletableFuture<Long> read = readCommitIndex();
     deliverMessages();

@@ -4,6 +4,7 @@ import java.util.List;
 
 /** Defects in the confirmation of reads (R8), and in the frames that share a peer's connection. */
 final class ConfirmationVariants {
+  private static final String LINK = "core.peer.PeerLink";
   private static final String REPLIES = "core.replication.ReplyQueue";
   private static final String SECONDARY = "core.replication.Secondary";
 
@@ -15,19 +16,29 @@ final class ConfirmationVariants {
                 "A ping in flight confirms a later read",
                 "ConfirmationRulesTest.acceptsNoPongForPingFromBeforeRead")
             .replaceSource(
-                "core.peer.PeerLink",
-                "|| answeredPingSequence > pingSequence",
-                "|| (answeredPingSequence > 0 && awaitingSinceNanos == NOT_AWAITING)"),
+                LINK,
+                "answeredPingSequence = pong.ping().sequence();",
+                "answeredPingSequence = lastPingSequence;"),
         new BrokenVariant(
                 "A secondary revokes nothing", "ConfirmationRulesTest.revokesAheadOfLaterPong")
             .replaceSource("core.replication.Replica", "revokeLease(secondary.getLink());", ""),
         new BrokenVariant(
                 "An acknowledgement outlasts its connection",
                 "ConfirmationRulesTest.needsAcknowledgementOnNewConnection")
-            .replaceSource("core.replication.FollowerStream", "lastAcknowledgement = null;", ""),
+            .replaceSource(
+                LINK,
+                "established = false; streams.forEach(FollowerStream::restart);",
+                "established = false;")
+            .replaceSource(
+                LINK,
+                "deferPing(); streams.forEach(FollowerStream::restart);",
+                "deferPing(); streams.stream().filter(stream -> stream.getLastAcknowledgement() =="
+                    + " null).forEach(FollowerStream::restart);"),
         new BrokenVariant("One member confirms a read", "ConfirmationRulesTest.needsEveryMember")
             .replaceSource(
-                REPLIES, "silentStream = stream; }", "silentStream = stream; } else { return true; }"),
+                REPLIES,
+                "silentStream = stream; }",
+                "silentStream = stream; } else { return true; }"),
         new BrokenVariant(
                 "A commit notice covers records that may not match",
                 "core.replication.SecondaryTest.commitsOnlyMatchedRecordsOnNotice")

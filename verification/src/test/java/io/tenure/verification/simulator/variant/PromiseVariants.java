@@ -53,7 +53,10 @@ final class PromiseVariants {
         new BrokenVariant(
                 "Primary reads without a lease",
                 "FailoverTest.givesNoStaleAnswerWhenDeposedPrimaryResumes")
-            .replaceSource("core.replication.ReplyQueue", "return usesLeases ?", "return true ? true : usesLeases ?"),
+            .replaceSource(
+                "core.replication.ReplyQueue",
+                "return usesLeases ?",
+                "return true ? true : usesLeases ?"),
         new BrokenVariant(
                 "Relay answers later gets with an earlier response",
                 "GetRelayTest.answersNoGetWithResponseThatWasReadBeforeIt")
