@@ -72,6 +72,10 @@ public final class FrameTypes {
   public static final int DRAIN = 104;
   public static final int DELEGATION_REQUEST = 105;
   public static final int DELEGATION = 106;
+  public static final int CHANNEL_START = 107;
+  public static final int CHANNEL_REJECTION = 108;
+  public static final int NODE_CLOCKS_REQUEST = 109;
+  public static final int NODE_CLOCKS = 110;
 
   private FrameTypes() {}
 }

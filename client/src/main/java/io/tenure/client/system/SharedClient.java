@@ -9,7 +9,7 @@ import io.tenure.client.internal.support.SharedRuntimes;
 import io.tenure.client.internal.support.TlsCredentials;
 import io.tenure.protocol.handshake.Authenticate;
 import io.tenure.runtime.Address;
-import io.tenure.runtime.ChannelProvider;
+import io.tenure.protocol.channel.ChannelProvider;
 import io.tenure.runtime.EventLoop;
 import io.tenure.runtime.Network;
 import io.tenure.transport.NettyEventLoop;

@@ -1,5 +1,6 @@
 package io.tenure.core.node;
 
+import io.tenure.core.admission.Caller;
 import io.tenure.core.Counters;
 import io.tenure.core.NodeContext;
 import io.tenure.core.admission.Admission;
@@ -51,17 +52,21 @@ final class CallQueues {
     return Math.clamp(capacityBytes / 4 / CallerQueue.SESSION_BYTES, 1, Integer.MAX_VALUE);
   }
 
+  Caller createCaller(Principal principal) {
+    return admission.memory().createCaller(principal.getName(), ++callerCount);
+  }
+
   /**
-   * Creates the queue of a new caller.
+   * Creates the queue of a new session.
    *
    * @param onStalled closes the connection of a caller that holds scarce memory and does not read
    */
   CallerQueue createQueue(
-      Connection connection, Principal principal, long restoreId, Runnable onStalled) {
+      Connection connection, Caller caller, Principal principal, long restoreId, Runnable onStalled) {
     return new CallerQueue(
         this,
         queuesByPrincipal.computeIfAbsent(principal.getName(), _ -> createFairQueues()),
-        admission.memory().createCaller(principal.getName(), ++callerCount),
+        caller,
         principal,
         restoreId,
         connection,

@@ -44,6 +44,7 @@ final class ClientGateway implements Acceptor.Service {
   private final ClusterMap map;
   private final MapRequests mapRequests;
   private final CallQueues queues;
+  private final ForwardedCallers forwardedCallers;
   private final RouteWatches routeWatches;
   private final HotKeyDetector hotKeys;
   private final TrafficSampler traffic;
@@ -68,6 +69,7 @@ final class ClientGateway implements Acceptor.Service {
     this.map = replicas.getMap();
     this.mapRequests = new MapRequests(map);
     this.queues = new CallQueues(context, this::routeCall);
+    this.forwardedCallers = new ForwardedCallers(context.admission().memory());
     this.parkedCalls = new ParkedCalls(this::refuseCall);
     this.routeWatches = new RouteWatches(context.admission().scheduler(), map);
     this.hotKeys = new HotKeyDetector(context, map, self.nodeId());
@@ -93,6 +95,10 @@ final class ClientGateway implements Acceptor.Service {
 
   Replicas getReplicas() {
     return replicas;
+  }
+
+  ForwardedCallers getForwardedCallers() {
+    return forwardedCallers;
   }
 
   WatchService getWatchService() {
@@ -213,6 +219,7 @@ final class ClientGateway implements Acceptor.Service {
     tickCount++;
     traffic.handleTick(nowNanos);
     queues.handleTick(nowNanos);
+    forwardedCallers.handleTick();
     primaryReader.handleTick(nowNanos);
     grantChecks.handleTick(nowNanos);
     parkedCalls.refuseExpiredCalls(nowNanos);

@@ -1,5 +1,8 @@
 package io.tenure.core.node;
 
+import io.tenure.core.admission.Caller;
+import io.tenure.protocol.channel.Channel;
+import io.tenure.protocol.channel.ChannelStart;
 import io.tenure.core.feed.WatchSession;
 import io.tenure.core.manager.ManagerLink;
 import io.tenure.core.manager.cluster.AdminAudit;
@@ -34,7 +37,7 @@ import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One client's connection. */
+/** One client's connection or channel, which may last for a single call. */
 final class ClientSession implements ConnectionHandler {
   private final EventLoop loop;
   private final ClientGateway gateway;
@@ -45,6 +48,11 @@ final class ClientSession implements ConnectionHandler {
   private final Connection connection;
   private final Principal principal;
   private final OperationAuthorizer authorizer;
+
+  /** Whether the connection is a channel without a handshake. */
+  private final boolean started;
+
+  private boolean hasRouteWatches;
   private long lastRequestTick;
   private @Nullable WatchSession watches;
   private long lastClientId;
@@ -66,10 +74,16 @@ final class ClientSession implements ConnectionHandler {
     this.manager = manager;
     this.connection = connection;
     this.principal = Principal.getPeer(connection);
+    ChannelStart start = connection instanceof Channel channel ? channel.findStart() : null;
+    this.started = start != null;
+    Caller caller =
+        start == null
+            ? queues.createCaller(principal)
+            : gateway.getForwardedCallers().getOrCreateCaller(principal.getName(), start.callerId());
     // Any client can read the restore id from the map.
     this.queue =
         queues.createQueue(
-            connection, principal, principal.isAdmin() ? restoreId : 0, this::closeConnection);
+            connection, caller, principal, principal.isAdmin() ? restoreId : 0, this::closeConnection);
     this.authorizer = new OperationAuthorizer(principal);
   }
 
@@ -82,8 +96,10 @@ final class ClientSession implements ConnectionHandler {
         handleRequest(RelayedGet.decode(body).request(), frameBytes, /* relayed= */ true);
       }
       case FrameTypes.MAP_REQUEST -> mapRequests.addRequest(connection, MapRequest.decode(body));
-      case FrameTypes.ROUTE_WATCH ->
-          routeWatches.addWatch(connection, queue.caller.buffers(), RouteWatch.decode(body));
+      case FrameTypes.ROUTE_WATCH -> {
+        hasRouteWatches = true;
+        routeWatches.addWatch(connection, queue.caller.buffers(), RouteWatch.decode(body));
+      }
       case FrameTypes.CLOCK_PROBE -> {
         ClockProbe probe = ClockProbe.decode(body);
         mapRequests.sendNewerRoutes(connection, probe.knownMapVersion());
@@ -156,7 +172,7 @@ final class ClientSession implements ConnectionHandler {
       AuditLog.recordEvent(AuditLog.Event.ADMIN_READ, connection, "top");
       queue.sendResponse(request, new Result.Traffic(gateway.createTrafficReport()));
     } else {
-      if (!relayed) {
+      if (!relayed && !started) {
         sendHintIfHot(request);
       }
       gateway.admitCall(new PendingCall(queue, scopeRequestId(request), frameBytes, relayed));
@@ -253,9 +269,14 @@ final class ClientSession implements ConnectionHandler {
   public void onClose(CloseReason reason, String detail) {
     queue.handleClose();
     mapRequests.removeRequest(connection);
-    routeWatches.removeWatches(connection);
+    if (hasRouteWatches) {
+      routeWatches.removeWatches(connection);
+    }
     if (watches != null) {
       watches.handleClose();
+    }
+    if (started) {
+      gateway.getForwardedCallers().removeIfUnused(queue.caller);
     }
   }
 }

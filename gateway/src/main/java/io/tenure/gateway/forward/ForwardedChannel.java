@@ -1,5 +1,6 @@
 package io.tenure.gateway.forward;
 
+import io.tenure.protocol.channel.ChannelStart;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.channel.Channel;
@@ -54,9 +55,22 @@ final class ForwardedChannel implements ConnectionHandler {
     this.forwarder = session.forwarder;
     this.downstream = downstream;
     this.node = node;
-    this.upstream =
-        node.openChannel(
-            session.getCredential(), session.connection.getPeerAddress(), new NodeHandler());
+    ChannelStart start = downstream.findStart();
+    if (start == null) {
+      this.upstream =
+          node.openChannel(session.getCredential(), session.peerAddress, new NodeHandler());
+    } else {
+      Channel started =
+          node.startChannel(
+              start,
+              session.getCredential(),
+              session.callerId,
+              session.peerAddress,
+              new NodeHandler());
+      downstream.setKeepListener(started::keepOpen);
+      this.upstream = started;
+      this.accepted = true;
+    }
   }
 
   long getUpstreamBytes() {

@@ -39,6 +39,7 @@ public final class Forwarder {
   private final EventLoop loop;
   private final NodeConnections nodes;
   private final MapCache maps;
+  private final NodeClockCache clocks;
   private final CredentialTable credentials;
   private final MemoryBudget memory;
   private final boolean insideNode;
@@ -72,6 +73,7 @@ public final class Forwarder {
     this.loop = loop;
     this.nodes = nodes;
     this.maps = new MapCache(map);
+    this.clocks = new NodeClockCache(loop, nodes, map);
     this.credentials = new CredentialTable(loop, nodes);
     this.memory = memory;
     this.insideNode = insideNode;
@@ -105,7 +107,7 @@ public final class Forwarder {
     return new ForwardingService() {
       @Override
       public ConnectionHandler acceptConnection(Connection connection, Hello hello) {
-        return new WorkerSession(Forwarder.this, connection).start();
+        return new WorkerSession(Forwarder.this, connection, hello).start();
       }
     };
   }
@@ -168,6 +170,10 @@ public final class Forwarder {
 
   MapCache getMaps() {
     return maps;
+  }
+
+  NodeClockCache getClocks() {
+    return clocks;
   }
 
   SharedWatches getWatches() {
@@ -241,6 +247,9 @@ public final class Forwarder {
 
     List.copyOf(chargedSessions).forEach(WorkerSession::updateCharge);
     maps.answerRequests();
+    if (clientCount > 0 && !insideNode) {
+      clocks.refreshIfDue();
+    }
     if (++tickCount % RENEWAL_CHECK_TICKS == 0) {
       credentials.requestRenewals();
     }

@@ -1,8 +1,13 @@
 package io.tenure.gateway.forward;
 
+import io.tenure.protocol.channel.Channel;
+import io.tenure.protocol.channel.ChannelStart;
+import io.tenure.protocol.channel.StartedChannel;
+import io.tenure.protocol.handshake.Welcome;
+import io.tenure.protocol.request.NodeClock;
 import io.tenure.protocol.handshake.Authenticate;
 import io.tenure.runtime.Address;
-import io.tenure.runtime.ChannelProvider;
+import io.tenure.protocol.channel.ChannelProvider;
 import io.tenure.runtime.Connection;
 import io.tenure.runtime.ConnectionFilter;
 import io.tenure.runtime.ConnectionHandler;
@@ -29,16 +34,14 @@ public final class LocalCallers {
   public ChannelProvider createCaller(Authenticate frame, String callerAddress) {
     return new ChannelProvider() {
       private @Nullable CallerCredential credential;
+      private long callerId;
 
       @Override
       public Connection openChannel(
           int nodeId, Address address, boolean urgent, ConnectionHandler handler) {
-        if (credential == null) {
-          credential = credentials.addLocalHolder(frame);
-        }
         NodeConnection node = nodes.getConnection(nodeId, address, urgent);
         ConnectionFilter channel =
-            new ConnectionFilter(node.openChannel(credential, callerAddress, handler)) {
+            new ConnectionFilter(node.openChannel(getCredential(), callerAddress, handler)) {
               @Override
               public void send(Message message) {
                 node.probeIfDue();
@@ -47,6 +50,30 @@ public final class LocalCallers {
             };
         channel.setHandler(handler);
         return channel;
+      }
+
+      @Override
+      public @Nullable StartedChannel tryStartChannel(
+          int nodeId, Address address, boolean urgent, ConnectionHandler handler) {
+        NodeConnection node = nodes.getConnection(nodeId, address, urgent);
+        Welcome welcome = node.findStartWelcome();
+        NodeClock clock = node.findClock();
+        if (welcome == null || clock == null) {
+          return null;
+        }
+        ChannelStart start = new ChannelStart(welcome.sender(), welcome.features(), urgent);
+        CallerCredential held = getCredential();
+        Channel channel = node.startChannel(start, held, callerId, callerAddress, handler);
+        channel.setSendListener(node::probeIfDue);
+        return new StartedChannel(channel, start.target(), start.features(), clock.createCopy());
+      }
+
+      private CallerCredential getCredential() {
+        if (credential == null) {
+          credential = credentials.addLocalHolder(frame);
+          callerId = nodes.createCallerId();
+        }
+        return credential;
       }
 
       @Override

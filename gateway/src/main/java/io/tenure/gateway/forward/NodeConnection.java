@@ -1,5 +1,9 @@
 package io.tenure.gateway.forward;
 
+import io.tenure.protocol.channel.Channel;
+import io.tenure.protocol.channel.ChannelStart;
+import io.tenure.protocol.channel.NodeClocks;
+import io.tenure.protocol.handshake.WireSupport;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.Role;
 import io.tenure.protocol.channel.BindCredential;
@@ -33,6 +37,7 @@ final class NodeConnection implements ConnectionHandler {
 
   // Timeouts count ticks, so that a pause of this process does not time out the node.
   private static final int SILENCE_TIMEOUT_TICKS = 20;
+  private static final int MAX_START_SILENCE_TICKS = 5;
   private static final int IDLE_TIMEOUT_TICKS = 600;
 
   private final NodeConnections pool;
@@ -45,6 +50,10 @@ final class NodeConnection implements ConnectionHandler {
   private @Nullable Connection connection;
   private @Nullable Multiplexer multiplexer;
   private @Nullable NodeClock clock;
+
+  /** Null until the node has accepted the connection, and unless it accepts a channel start. */
+  private @Nullable Welcome startWelcome;
+
   private boolean probePending;
   private long probeNanos;
   private int silentTicks;
@@ -107,14 +116,66 @@ final class NodeConnection implements ConnectionHandler {
       }
       openConnection();
     }
+    prepareChannel(credential);
+    return Objects.requireNonNull(multiplexer)
+        .openChannel(nodeId, credential.getIndex(), /* urgent= */ false, callerAddress, handler);
+  }
+
+  /**
+   * Returns the node's handshake if {@link #startChannel} is possible now, or else null. A write
+   * waits for the handshake of a silent node, so that its failure is definite.
+   */
+  @Nullable Welcome findStartWelcome() {
+    return silentTicks < MAX_START_SILENCE_TICKS ? startWelcome : null;
+  }
+
+  /** Passes a caller's {@code start} on. The node rejects it if it has another target. */
+  Channel startChannel(
+      ChannelStart start,
+      CallerCredential credential,
+      long callerId,
+      String callerAddress,
+      ConnectionHandler handler) {
+    prepareChannel(credential);
+    // Renewals have a share of their own, as they have on a connection of their own.
+    long shareId = 2 * callerId + (start.urgent() ? 1 : 0);
+    return Objects.requireNonNull(multiplexer)
+        .startChannel(start.withCaller(credential.getIndex(), shareId, callerAddress), handler);
+  }
+
+  private void prepareChannel(CallerCredential credential) {
     if (credential.getIndex() != ChannelOpen.OWN_CREDENTIAL
         && !boundCredentials.get(credential.getIndex())) {
       boundCredentials.set(credential.getIndex());
       updateBinding(credential.getIndex(), credential.getFrame());
     }
+    idleTicks = 0;
     probeIfDue();
-    return Objects.requireNonNull(multiplexer)
-        .openChannel(nodeId, credential.getIndex(), /* urgent= */ false, callerAddress, handler);
+  }
+
+  /** Returns null unless the node has accepted the connection, and supports {@link #startChannel}. */
+  NodeClocks.@Nullable Sample findSample(long nowNanos) {
+    if (startWelcome == null || clock == null) {
+      return null;
+    }
+    return new NodeClocks.Sample(
+        startWelcome.sender(),
+        startWelcome.features(),
+        TimeUnit.NANOSECONDS.toMillis(clock.getLatestSampleNanos()),
+        Math.clamp(
+            TimeUnit.NANOSECONDS.toMillis(nowNanos - clock.getLatestReceiveNanos()),
+            0,
+            Integer.MAX_VALUE));
+  }
+
+  /** Requests a sample, on a new connection if necessary. */
+  void refreshClock() {
+    idleTicks = 0;
+    if (connection != null) {
+      probeIfDue();
+    } else if (loop.getNanos() >= reconnectNanos) {
+      openConnection();
+    }
   }
 
   /** Replaces the credential with that index if the node has it. An empty one frees the index. */
@@ -166,7 +227,9 @@ final class NodeConnection implements ConnectionHandler {
       failConnection(CloseReason.UNREACHABLE, Refusal.decode(body).message());
     } else if (type == FrameTypes.WELCOME && clock == null) {
       probePending = false;
-      clock = new NodeClock(Welcome.decode(body).clockNanos(), probeNanos, loop.getNanos());
+      Welcome welcome = Welcome.decode(body);
+      clock = new NodeClock(welcome.clockNanos(), probeNanos, loop.getNanos());
+      startWelcome = (welcome.features() & WireSupport.CHANNEL_START) != 0 ? welcome : null;
     } else if (type == FrameTypes.CLOCK_PROBE && clock != null) {
       probePending = false;
       silenceTimeout.reset();
@@ -203,6 +266,7 @@ final class NodeConnection implements ConnectionHandler {
     connection = null;
     multiplexer = null;
     clock = null;
+    startWelcome = null;
     boundCredentials.clear();
     if (closedMultiplexer != null) {
       closedMultiplexer.handleClose(reason, detail);

@@ -62,6 +62,11 @@ final class NodeConnections {
     this.clusterId = clusterId;
   }
 
+  /** The id is random, because a node cannot tell the gateways' processes apart. */
+  long createCallerId() {
+    return loop.getRandom().nextLong(Long.MAX_VALUE / 2);
+  }
+
   Hello createHello(Role role) {
     return new Hello(clusterId, role, Member.NONE);
   }

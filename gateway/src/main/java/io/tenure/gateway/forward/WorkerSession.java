@@ -1,5 +1,8 @@
 package io.tenure.gateway.forward;
 
+import io.tenure.protocol.channel.ChannelStart;
+import io.tenure.protocol.handshake.Hello;
+import io.tenure.protocol.handshake.WireSupport;
 import io.tenure.core.admission.Admission;
 import io.tenure.core.admission.MemoryAccount;
 import io.tenure.core.manager.ClusterSettings;
@@ -49,6 +52,9 @@ final class WorkerSession extends CallerConnection {
 
   static final String MEMORY_LIMIT_NAME = "gateway_memory";
 
+  final long callerId;
+  final String peerAddress;
+  private final boolean startsChannels;
   private final Multiplexer multiplexer;
   private final MemoryAccount memory;
   private final Set<ForwardedChannel> backloggedChannels = new LinkedHashSet<>();
@@ -56,8 +62,11 @@ final class WorkerSession extends CallerConnection {
   private @Nullable Connection adminChannel;
   private int sharedWatchCount;
 
-  WorkerSession(Forwarder forwarder, Connection connection) {
+  WorkerSession(Forwarder forwarder, Connection connection, Hello hello) {
     super(forwarder, connection);
+    this.callerId = forwarder.getNodes().createCallerId();
+    this.peerAddress = connection.getPeerAddress();
+    this.startsChannels = (hello.support().features() & WireSupport.CHANNEL_START) != 0;
     this.multiplexer = new Multiplexer(forwarder.getLoop(), connection);
     this.memory = forwarder.createAccount(Principal.getPeer(connection));
     connection.setMaxInboundFrameBytes(MAX_FRAME_BYTES);
@@ -71,8 +80,9 @@ final class WorkerSession extends CallerConnection {
     if (!multiplexer.handleFrame(type, body)) {
       switch (type) {
         case FrameTypes.CHANNEL_OPEN -> openChannel(ChannelOpen.decode(body));
-        case FrameTypes.MAP_REQUEST ->
-            forwarder.getMaps().addRequest(this, connection, MapRequest.decode(body));
+        case FrameTypes.CHANNEL_START -> startChannel(ChannelStart.decode(body));
+        case FrameTypes.NODE_CLOCKS_REQUEST -> sendClocks();
+        case FrameTypes.MAP_REQUEST -> handleMapRequest(MapRequest.decode(body));
         case FrameTypes.CLOCK_PROBE ->
             connection.send(
                 new ClockProbe(
@@ -171,22 +181,58 @@ final class WorkerSession extends CallerConnection {
     NodeInfo node = forwarder.findNode(open.targetNodeId());
     if (node == null) {
       channel.close(CloseReason.UNREACHABLE, Forwarder.describeUnknownNode(open.targetNodeId()));
-      return;
-    }
-    if (node.id() >= channelCountsByNodeId.length) {
-      channelCountsByNodeId = Arrays.copyOf(channelCountsByNodeId, node.id() + 1);
-    }
-    if (channelCountsByNodeId[node.id()] == MAX_CHANNELS_PER_NODE) {
+    } else if (!tryForwardChannel(channel, forwarder.getNodes().getConnection(node, open.urgent()))) {
       channel.close(
           CloseReason.UNREACHABLE,
           "the client has reached its limit of %d channels to %s"
               .formatted(MAX_CHANNELS_PER_NODE, node.name()));
-      return;
     }
-    channelCountsByNodeId[node.id()]++;
-    channel.setHandler(
-        new ForwardedChannel(
-            this, channel, forwarder.getNodes().getConnection(node, open.urgent())));
+  }
+
+  private void startChannel(ChannelStart start) {
+    multiplexer.handleStart(
+        start,
+        Principal.getPeer(connection),
+        MAX_CHANNELS,
+        channel -> {
+          NodeInfo node = forwarder.findNode(start.target().nodeId());
+          NodeConnection target =
+              node == null ? null : forwarder.getNodes().getConnection(node, start.urgent());
+          if (target == null
+              || target.findStartWelcome() == null
+              || !tryForwardChannel(channel, target)) {
+            channel.rejectStart();
+          }
+        });
+  }
+
+  private boolean tryForwardChannel(Channel channel, NodeConnection target) {
+    int nodeId = target.getNodeId();
+    if (nodeId >= channelCountsByNodeId.length) {
+      channelCountsByNodeId = Arrays.copyOf(channelCountsByNodeId, nodeId + 1);
+    }
+    if (channelCountsByNodeId[nodeId] == MAX_CHANNELS_PER_NODE) {
+      return false;
+    }
+    channelCountsByNodeId[nodeId]++;
+    channel.setHandler(new ForwardedChannel(this, channel, target));
+    return true;
+  }
+
+  /** A Java client's first map comes with the clocks, so that its first calls need no handshake. */
+  private void handleMapRequest(MapRequest request) {
+    if (startsChannels && request.routesOnly() && request.knownVersion() == 0) {
+      sendClocks();
+    }
+    forwarder.getMaps().addRequest(this, connection, request);
+  }
+
+  /** One read can hold thousands of requests. A client without the clocks uses handshakes. */
+  private void sendClocks() {
+    if (connection.isWritable() && canQueue(0)) {
+      connection.send(forwarder.getClocks().getFrame());
+      updateCharge();
+    }
   }
 
   /** Any node takes an operator's request. The connection ends if that node's does. */
@@ -199,7 +245,7 @@ final class WorkerSession extends CallerConnection {
         return;
       }
       adminChannel =
-          node.openChannel(getCredential(), connection.getPeerAddress(), new AdminHandler());
+          node.openChannel(getCredential(), peerAddress, new AdminHandler());
       adminChannel.send(forwarder.getNodes().createHello(Role.CLIENT));
     }
     if (!adminChannel.isWritable()) {

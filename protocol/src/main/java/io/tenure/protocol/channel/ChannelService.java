@@ -25,8 +25,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node's end of gateways' connections. Each channel goes through the node's ordinary handshake,
- * so the node sees one connection for each caller of a gateway, with that caller's principal.
+ * A node's end of gateways' connections. Each channel gets an ordinary session with its caller's
+ * principal: after the node's handshake, or at once if it was started without one.
  */
 public final class ChannelService implements Acceptor.Service {
   private static final long RECHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -90,6 +90,7 @@ public final class ChannelService implements Acceptor.Service {
       }
       switch (type) {
         case FrameTypes.CHANNEL_OPEN -> acceptChannel(ChannelOpen.decode(body));
+        case FrameTypes.CHANNEL_START -> startChannel(ChannelStart.decode(body));
         case FrameTypes.BIND_CREDENTIAL -> bindCredential(BindCredential.decode(body));
         case FrameTypes.CLOCK_PROBE ->
             connection.send(new ClockProbe(ClockProbe.decode(body).clientNanos(), loop.getNanos()));
@@ -114,11 +115,7 @@ public final class ChannelService implements Acceptor.Service {
       Principal principal = Principal.getPeer(connection);
       String refusal = "";
       if (open.credentialIndex() != ChannelOpen.OWN_CREDENTIAL) {
-        Binding binding = bindings.get(open.credentialIndex());
-        if (binding == null) {
-          throw new MalformedDataException(
-              "credential index %d is not bound".formatted(open.credentialIndex()));
-        }
+        Binding binding = getBinding(open.credentialIndex());
         if (binding.recheck()) {
           closeChannels(Set.of(open.credentialIndex()));
         }
@@ -137,6 +134,50 @@ public final class ChannelService implements Acceptor.Service {
       } else {
         channel.setHandler(acceptor.startHandshake(channel));
       }
+    }
+
+    /** A call is as frequent as a start, so an accepted credential waits for its next recheck. */
+    private void startChannel(ChannelStart start) {
+      Principal principal = Principal.getPeer(connection);
+      if (start.credentialIndex() != ChannelOpen.OWN_CREDENTIAL) {
+        Binding binding = getBinding(start.credentialIndex());
+        if (binding.principal == null) {
+          binding.recheck();
+        }
+        principal = binding.principal;
+      }
+      boolean authenticated = principal != null;
+      multiplexer.handleStart(
+          start,
+          Objects.requireNonNullElse(principal, Principal.ANONYMOUS),
+          Multiplexer.MAX_CHANNELS,
+          channel -> {
+            ConnectionHandler session =
+                authenticated ? acceptor.startSession(channel, start.target(), start.features()) : null;
+            if (session == null) {
+              channel.rejectStart();
+            } else {
+              channel.setHandler(session);
+              channel.setKeepListener(() -> loop.defer(() -> countSession(channel, session)));
+            }
+          });
+    }
+
+    /** A single call's session needs no limit but that of its caller's memory. */
+    private void countSession(Channel channel, ConnectionHandler session) {
+      Refusal refusal = channel.isOpen() ? acceptor.countSession(channel, session) : null;
+      if (refusal != null) {
+        channel.abort(CloseReason.RESET, refusal.message());
+      }
+    }
+
+    private Binding getBinding(int credentialIndex) {
+      Binding binding = bindings.get(credentialIndex);
+      if (binding == null) {
+        throw new MalformedDataException(
+            "credential index %d is not bound".formatted(credentialIndex));
+      }
+      return binding;
     }
 
     private void bindCredential(BindCredential frame) {

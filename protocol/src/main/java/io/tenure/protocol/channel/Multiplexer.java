@@ -1,5 +1,6 @@
 package io.tenure.protocol.channel;
 
+import java.util.function.Consumer;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.access.Principal;
 import io.tenure.runtime.ByteReader;
@@ -32,6 +33,7 @@ public final class Multiplexer {
   public static final int MAX_CHANNELS = 1 << INDEX_BITS;
 
   private static final int QUANTUM_BYTES = 16 << 10;
+  private static final long[] NO_IDS = {};
 
   private final EventLoop loop;
   private final Connection connection;
@@ -39,6 +41,14 @@ public final class Multiplexer {
   private final Set<Channel> backloggedChannels = new LinkedHashSet<>();
   private @Nullable Channel[] channels = new Channel[0];
   private final Map<Integer, Integer> channelCountsByCredential = new HashMap<>(0);
+
+  /**
+   * By index, the last started channel that this end has closed. The opener's second start may
+   * cross the close, and must not open the channel again.
+   */
+  private long[] abortedStartIds = NO_IDS;
+
+  private @Nullable String peerAddress;
   private int channelCount;
   private long queuedBytes;
   private long lastSerialNumber;
@@ -65,28 +75,43 @@ public final class Multiplexer {
       boolean urgent,
       String callerAddress,
       ConnectionHandler handler) {
-    int index = usedIndexes.nextClearBit(0);
-    Channel channel =
-        new Channel(
-            this,
-            ++lastSerialNumber << INDEX_BITS | index,
-            credentialIndex,
-            Principal.UNRESTRICTED,
-            "");
-    channel.setHandler(handler);
-    if (closed || index >= MAX_CHANNELS) {
-      String detail =
-          closed
-              ? "the shared connection is closed"
-              : "the connection has reached its limit of %d channels".formatted(MAX_CHANNELS);
-      channel.markRejected();
-      loop.execute(() -> channel.handleClose(CloseReason.UNREACHABLE, detail));
-    } else {
-      addChannel(index, channel);
+    Channel channel = createChannel(credentialIndex, handler);
+    if (tryAddOpenedChannel(channel)) {
       connection.send(
           new ChannelOpen(channel.id, targetNodeId, credentialIndex, urgent, callerAddress));
     }
     return channel;
+  }
+
+  /** Like {@link #openChannel}, for a single call without a handshake. */
+  public Channel startChannel(ChannelStart start, ConnectionHandler handler) {
+    Channel channel = createChannel(start.credentialIndex(), handler);
+    channel.markStarted(start, /* isOpener= */ true);
+    if (tryAddOpenedChannel(channel)) {
+      connection.send(start.withChannel(channel.id, /* newKeep= */ false));
+    }
+    return channel;
+  }
+
+  private Channel createChannel(int credentialIndex, ConnectionHandler handler) {
+    long id = ++lastSerialNumber << INDEX_BITS | getIndex(usedIndexes.nextClearBit(0));
+    Channel channel = new Channel(this, id, credentialIndex, Principal.UNRESTRICTED, "");
+    channel.setHandler(handler);
+    return channel;
+  }
+
+  private boolean tryAddOpenedChannel(Channel channel) {
+    if (!closed && channelCount < MAX_CHANNELS) {
+      addChannel(getIndex(channel.id), channel);
+      return true;
+    }
+    String detail =
+        closed
+            ? "the shared connection is closed"
+            : "the connection has reached its limit of %d channels".formatted(MAX_CHANNELS);
+    channel.markRejected();
+    loop.execute(() -> channel.handleClose(CloseReason.UNREACHABLE, detail));
+    return false;
   }
 
   /**
@@ -95,19 +120,59 @@ public final class Multiplexer {
    * @throws MalformedDataException if its index is in use or not below {@code maxChannelCount}
    */
   public Channel acceptChannel(ChannelOpen open, Principal principal, int maxChannelCount) {
-    int index = getIndex(open.channelId());
-    if (index >= maxChannelCount || usedIndexes.get(index)) {
+    return acceptChannel(
+        open.channelId(), open.credentialIndex(), open.callerAddress(), principal, maxChannelCount);
+  }
+
+  /**
+   * Keeps the channel that {@code start} names. If there is none, it first accepts one like {@link
+   * #acceptChannel} and passes it to {@code acceptor}, which sets its handler or rejects it.
+   */
+  public void handleStart(
+      ChannelStart start, Principal principal, int maxChannelCount, Consumer<Channel> acceptor) {
+    int index = getIndex(start.channelId());
+    if (index < abortedStartIds.length && abortedStartIds[index] == start.channelId()) {
+      return;
+    }
+    Channel channel = findChannel(start.channelId());
+    if (channel == null || channel.isAnswered()) {
+      channel =
+          acceptChannel(
+              start.channelId(),
+              start.credentialIndex(),
+              start.callerAddress(),
+              principal,
+              maxChannelCount);
+      channel.markStarted(start, /* isOpener= */ false);
+      acceptor.accept(channel);
+    }
+    if (start.keep()) {
+      channel.markKept();
+    }
+  }
+
+  private Channel acceptChannel(
+      long id, int credentialIndex, String callerAddress, Principal principal, int maxCount) {
+    int index = getIndex(id);
+    Channel previous = index < channels.length ? channels[index] : null;
+    if (previous != null && previous.isAnswered()) {
+      previous.flushAndRelease();
+    }
+    if (index >= maxCount || usedIndexes.get(index)) {
       throw new MalformedDataException(
           "channel index %d is in use or exceeds the limit of %d channels per connection"
-              .formatted(index, maxChannelCount));
+              .formatted(index, maxCount));
+    }
+    if (peerAddress == null) {
+      peerAddress = connection.getPeerAddress();
     }
     Channel channel =
         new Channel(
             this,
-            open.channelId(),
-            open.credentialIndex(),
+            id,
+            credentialIndex,
             principal,
-            PeerAddresses.formatForwarded(open.callerAddress(), connection.getPeerAddress()));
+            PeerAddresses.formatForwarded(callerAddress, peerAddress));
     addChannel(index, channel);
     return channel;
   }
@@ -193,6 +258,18 @@ public final class Multiplexer {
 
   void addBackloggedChannel(Channel channel) {
     backloggedChannels.add(channel);
+  }
+
+  /** The release calls the channel's handler, which is still sending the answer. */
+  void deferRelease(Channel channel) {
+    loop.defer(channel::releaseIfWritten);
+  }
+
+  void recordAbortedStart(Channel channel) {
+    if (abortedStartIds.length < channels.length) {
+      abortedStartIds = Arrays.copyOf(abortedStartIds, channels.length);
+    }
+    abortedStartIds[getIndex(channel.id)] = channel.id;
   }
 
   void addQueuedBytes(int byteCount) {

@@ -117,6 +117,33 @@ public final class Acceptor {
     return new Handshake(connection, timeout).entry;
   }
 
+  /**
+   * Returns a client's session on a channel without a handshake, or null if the client expects
+   * another node or incarnation than this one, or may not connect.
+   */
+  public @Nullable ConnectionHandler startSession(Connection channel, Member target, long features) {
+    Service service = services.get(Role.CLIENT);
+    if (service == null
+        || !target.equals(identity)
+        || !Principal.getPeer(channel).canConnectAs(Role.CLIENT)
+        || service.findRefusal() != null) {
+      return null;
+    }
+    int version = WireSupport.CURRENT.maxVersion();
+    WireSupport support = new WireSupport(version, version, features);
+    Hello hello = new Hello(clusterId, Role.CLIENT, Member.NONE, support, target.nodeId(), 0);
+    return new RefusingHandler(channel, service.acceptConnection(channel, hello));
+  }
+
+  /** Counts a result of {@link #startSession} toward the limit of channels, or returns a refusal. */
+  public @Nullable Refusal countSession(Connection channel, ConnectionHandler session) {
+    Refusal refusal = channels.makeRoom(channel);
+    if (refusal == null) {
+      channel.setHandler(channels.addConnection(channel, session));
+    }
+    return refusal;
+  }
+
   private @Nullable Refusal acceptHello(Connection connection, int type, ByteReader body) {
     if (type != FrameTypes.HELLO) {
       return new Refusal(

@@ -64,6 +64,17 @@ public final class NodeClock {
     rangeSample.copyFrom(nextRangeSample);
   }
 
+  /** Returns a clock with the same samples, which later ones of this clock do not change. */
+  public NodeClock createCopy() {
+    NodeClock copy = new NodeClock(0, 0, 0, unslewedTime);
+    copy.latestSample.copyFrom(latestSample);
+    copy.rangeSample.copyFrom(rangeSample);
+    copy.nextRangeSample.copyFrom(nextRangeSample);
+    copy.hasNextRangeSample = hasNextRangeSample;
+    copy.lastRequestNanos = lastRequestNanos;
+    return copy;
+  }
+
   /** Replaces the lower bound even by a lower one, because the node may have been frozen. */
   public void addSample(long nodeNanos, long requestNanos, long nowNanos) {
     latestSample.nodeNanos = nodeNanos;
@@ -83,6 +94,11 @@ public final class NodeClock {
   /** Returns an upper bound of the time since the node read the latest sample. */
   public long getSampleAgeNanos(long nowNanos) {
     return nowNanos - lastRequestNanos;
+  }
+
+  /** Returns the local time at which the latest sample arrived. */
+  public long getLatestReceiveNanos() {
+    return latestSample.receiveNanos;
   }
 
   /** Returns a time that the node's clock has reached even if it has been frozen since. */

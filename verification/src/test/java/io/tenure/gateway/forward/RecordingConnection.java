@@ -10,9 +10,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** A connection that keeps the frames sent on it, and whose backlog the test sets. */
-class RecordingConnection implements Connection {
-  final List<EncodedFrame> frames = new ArrayList<>();
-  long queuedBytes;
+public class RecordingConnection implements Connection {
+  public final List<EncodedFrame> frames = new ArrayList<>();
+  public long queuedBytes;
 
   @Override
   public void send(Message message) {
@@ -42,7 +42,7 @@ class RecordingConnection implements Connection {
   @Override
   public void close() {}
 
-  static ByteReader readBody(EncodedFrame frame) {
+  public static ByteReader readBody(EncodedFrame frame) {
     ByteReader body = new ByteReader(frame.getBytes());
     body.skip(Integer.BYTES + 1);
     return body;

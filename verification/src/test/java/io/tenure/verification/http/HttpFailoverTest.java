@@ -1,5 +1,7 @@
 package io.tenure.verification.http;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.FutureTask;
 import static io.tenure.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -85,12 +87,39 @@ class HttpFailoverTest {
   }
 
   @Test
+  void deliversAUsableGrantAfterAPauseBeyondTheWait() throws Exception {
+    int primaryIndex = findPrimaryIndex("stalled");
+    int serverIndex = (primaryIndex + 1) % 3;
+    ApiClient primary = CLUSTER.getNode(primaryIndex).withHeader("Tenure-Release-Secret", "none");
+    JsonNode held = primary.expectSuccess("POST", "/v1/locks/stalled", "{'ttl_ms': 60000}");
+    long startNanos = System.nanoTime();
+    FutureTask<JsonNode> wait =
+        new FutureTask<>(
+            () ->
+                CLUSTER
+                    .getNode(serverIndex)
+                    .expectSuccess(
+                        "POST", "/v1/locks/stalled", "{'ttl_ms': 60000, 'wait_ms': 3000}"));
+    Thread.startVirtualThread(wait);
+    waitUntil(() -> primary.getJson("/v1/locks/stalled").path("waiters").asInt() == 1);
+    Thread.sleep(500); // The server's poll follows the queued waiter.
+
+    CLUSTER.getProcess(serverIndex).pause();
+    primary.expectSuccess("DELETE", "/v1/locks/stalled?token=" + held.get("token"), "");
+    Thread.sleep(6_000);
+    CLUSTER.getProcess(serverIndex).resume();
+
+    long validMillis = wait.get().get("valid_for_ms").asLong();
+    long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+    assertThat(validMillis).isBetween(elapsedMillis + 20_000, 60_000L);
+  }
+
+  @Test
   void reportsUnknownOutcomeWhileThePrimaryCannotFailOver() throws Exception {
     // Without a manager, no handover can move the primary after it has been found.
     CLUSTER.getCluster().getManagers().getFirst().pause();
     int primaryIndex = findPrimaryIndex("unknown");
     ApiClient node = CLUSTER.getNode((primaryIndex + 1) % 3);
-    // Only a connection that already has a channel to the primary can send the write to it.
     ApiClient caller = node.withOwnConnection().withIdempotencyKey("key");
     caller.expectError(404, "not_found", "GET", "/v1/keys/unknown", "");
     CLUSTER.getProcess(primaryIndex).pause();
@@ -103,7 +132,8 @@ class HttpFailoverTest {
                 node.withOwnConnection()
                     .sendBytes("PUT", "/v1/keys/{unknown}/unsent", new byte[1])
                     .statusCode(),
-            Thread::startVirtualThread);
+            // By then the server knows that the primary is silent, and sends no new caller's write.
+            CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS, Thread::startVirtualThread));
     caller.expectError(504, "outcome_unknown", "PUT", "/v1/keys/unknown?if_version=0", "value");
     assertThat(readStatus.get()).isEqualTo(503);
     assertThat(unsentWriteStatus.get()).isEqualTo(503);

@@ -258,6 +258,12 @@ final class CallDispatcher implements ClientLoad {
     }
   }
 
+  void handleRejection(NodeLink link) {
+    calls
+        .findCalls(call -> call.link == link && call.state == Call.State.SENT)
+        .forEach(call -> call.refusedAttemptCount++);
+  }
+
   void handleDisconnect(NodeLink link) {
     if (stopped) {
       return;

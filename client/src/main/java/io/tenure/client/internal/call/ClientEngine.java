@@ -23,7 +23,7 @@ import io.tenure.protocol.request.Request;
 import io.tenure.protocol.request.Response;
 import io.tenure.protocol.request.Result;
 import io.tenure.runtime.Address;
-import io.tenure.runtime.ChannelProvider;
+import io.tenure.protocol.channel.ChannelProvider;
 import io.tenure.runtime.EventLoop;
 import io.tenure.runtime.Network;
 import io.tenure.runtime.ScheduledTask;
@@ -470,6 +470,11 @@ public final class ClientEngine {
     @Override
     public void onRelayHint(RelayHint hint) {
       getDispatcher().handleRelayHint(hint);
+    }
+
+    @Override
+    public void onAttemptsRejected(NodeLink link) {
+      getDispatcher().handleRejection(link);
     }
 
     @Override

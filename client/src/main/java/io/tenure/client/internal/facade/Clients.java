@@ -7,7 +7,7 @@ import io.tenure.client.internal.call.Invoker;
 import io.tenure.client.internal.support.ClientRuntime;
 import io.tenure.client.internal.support.Futures;
 import io.tenure.client.internal.support.SharedRuntimes;
-import io.tenure.runtime.ChannelProvider;
+import io.tenure.protocol.channel.ChannelProvider;
 import io.tenure.runtime.EventLoop;
 import io.tenure.runtime.Network;
 import java.util.concurrent.CompletableFuture;

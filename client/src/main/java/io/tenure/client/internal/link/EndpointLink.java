@@ -1,5 +1,6 @@
 package io.tenure.client.internal.link;
 
+import io.tenure.protocol.channel.NodeClocks;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.Role;
@@ -88,6 +89,8 @@ public final class EndpointLink extends Link {
       if (owner != null) {
         owner.handleStateChange(this);
       }
+    } else if (type == FrameTypes.NODE_CLOCKS) {
+      pool.getOnDemandLinks().addSamples(NodeClocks.decode(body));
     } else if (multiplexer == null || !multiplexer.handleFrame(type, body)) {
       throw new MalformedDataException("unexpected frame type " + type);
     }

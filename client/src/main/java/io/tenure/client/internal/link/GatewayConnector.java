@@ -116,6 +116,7 @@ final class GatewayConnector {
 
   void recordResponse(long nowNanos) {
     lastResponseNanos = nowNanos;
+    current.lastUseNanos = nowNanos;
     doublingCount = 0;
     bypassed = false;
     current.recordResponse();
@@ -131,12 +132,17 @@ final class GatewayConnector {
 
   /** Returns a channel, or null. Then {@code link} is opened when a gateway is ready. */
   @Nullable Connection openChannel(NodeLink link, long nowNanos) {
-    users.add(link);
-    current.openConnection(nowNanos, false);
-    Multiplexer multiplexer = current.getMultiplexer();
+    Multiplexer multiplexer = addUser(link, nowNanos);
     return multiplexer == null
         ? null
         : multiplexer.openChannel(link.getNodeId(), 0, link.isUrgent(), link);
+  }
+
+  /** Returns the multiplexer for the next channel of {@code link}, or null like the above. */
+  @Nullable Multiplexer addUser(NodeLink link, long nowNanos) {
+    users.add(link);
+    current.openConnection(nowNanos, false);
+    return current.getMultiplexer();
   }
 
   void removeUser(NodeLink link) {
@@ -227,9 +233,16 @@ final class GatewayConnector {
     if (gateway == current) {
       disconnectUsers();
     }
-    if (isMoveNeeded() && (!users.isEmpty() || hasSplicedStreams())) {
-      selectGateway(pool.getLoop().getNanos());
+    long nowNanos = pool.getLoop().getNanos();
+    if (isMoveNeeded()
+        && (!users.isEmpty() || hasSplicedStreams() || (gateway == current && isInUse(nowNanos)))) {
+      selectGateway(nowNanos);
     }
+  }
+
+  /** A client has no channel between its calls, and its next call should find a gateway ready. */
+  private boolean isInUse(long nowNanos) {
+    return lastResponseNanos != 0 && nowNanos - lastResponseNanos < pool.getIdleTimeoutNanos();
   }
 
   void close() {

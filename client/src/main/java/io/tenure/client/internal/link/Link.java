@@ -262,9 +262,21 @@ public abstract class Link implements ConnectionHandler {
         && (free ? backoff.isDue(nowNanos) : backoff.tryRetry(nowNanos, pool.getRetryTokens()))) {
       probeNanos = nowNanos;
       socketAddress = address;
-      connection = createConnection(nowNanos);
+      if (!tryResumeConnection(nowNanos)) {
+        connection = createConnection(nowNanos);
+      }
     }
     return connection != null;
+  }
+
+  /** Returns whether it has called {@link #setEstablished}, so that no handshake is needed. */
+  boolean tryResumeConnection(long nowNanos) {
+    return false;
+  }
+
+  void setEstablished(Connection established, Welcome peer) {
+    connection = established;
+    welcome = peer;
   }
 
   /** Continues the connection of {@code source}, if it has one, in whatever phase. */
@@ -318,6 +330,12 @@ public abstract class Link implements ConnectionHandler {
   }
 
   void closeConnection() {
+    discardConnection();
+    pool.getListener().onDisconnect(this);
+  }
+
+  /** Closes the connection without telling the listener, so no call may depend on it. */
+  void discardConnection() {
     if (connection != null) {
       connection.close();
     }
@@ -329,7 +347,6 @@ public abstract class Link implements ConnectionHandler {
     probeTicks = NO_PROBE;
     suspected = backoff.getFailureCount() > 0;
     handleDisconnect();
-    pool.getListener().onDisconnect(this);
   }
 
   void failConnection(ErrorCode code, String detail, boolean unreachable) {

@@ -26,6 +26,9 @@ public interface LinkListener {
 
   void onRelayHint(RelayHint hint);
 
+  /** Reports that no unanswered attempt on the link has reached its node. A disconnect follows. */
+  void onAttemptsRejected(NodeLink link);
+
   /** Reports that the link has dropped its connection and its backlog. */
   void onDisconnect(Link link);
 

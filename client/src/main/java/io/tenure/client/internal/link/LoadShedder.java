@@ -50,7 +50,7 @@ final class LoadShedder {
 
   /** Notes a new connection, or a call that comes from another primary. */
   void startWarmUp(long nowNanos) {
-    warmUpEndNanos = nowNanos + WARM_UP_NANOS;
+    warmUpEndNanos = Math.max(warmUpEndNanos, nowNanos + WARM_UP_NANOS);
   }
 
   /** Lets an overload last until {@code endNanos} at least, and returns its end. */

@@ -1,5 +1,10 @@
 package io.tenure.client.internal.link;
 
+import io.tenure.protocol.channel.Channel;
+import io.tenure.protocol.channel.StartedChannel;
+import io.tenure.protocol.handshake.Welcome;
+import io.tenure.protocol.handshake.WireSupport;
+import io.tenure.runtime.CloseReason;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.Role;
@@ -50,6 +55,15 @@ public final class NodeLink extends Link {
   private Map<Integer, RouteWatch> watchesByPartition = Map.of();
   private @Nullable GatewayConnector connector;
   private @Nullable NodeClock clock;
+
+  /** The node's handshake, or what stands for it, while this is one of the {@link OnDemandLinks}. */
+  private @Nullable Welcome onDemandPeer;
+
+  /** The connection, if it had no handshake. */
+  private @Nullable Channel startedChannel;
+
+  private boolean handshakeRequired;
+  private int sentCallCount;
   private boolean ready;
   private boolean awaitingSample;
 
@@ -178,6 +192,7 @@ public final class NodeLink extends Link {
 
   /** Frees the window that an attempt used. The backlog follows at the next response or tick. */
   void releaseWindow(Call call) {
+    sentCallCount--;
     getBacklog(call).addBytesInFlight(-call.windowBytes);
     pool.addBytesInFlight(-call.windowBytes);
   }
@@ -270,6 +285,66 @@ public final class NodeLink extends Link {
     }
   }
 
+  /** The calls of a backlog were not checked against the age of a sample. */
+  @Override
+  boolean tryResumeConnection(long nowNanos) {
+    if (handshakeRequired || forwarded || hasBacklog() || super.getFailureCount() > 0) {
+      return false;
+    }
+    connector = pool.selectConnector(this);
+    StartedChannel started = pool.tryStartChannel(this, nowNanos);
+    if (started == null) {
+      return false;
+    }
+    startedChannel = started.channel();
+    clock = started.clock();
+    onDemandPeer =
+        new Welcome(
+            pool.getClusterId(),
+            started.node(),
+            clock.getLatestSampleNanos(),
+            WireSupport.CURRENT.maxVersion(),
+            started.features());
+    setEstablished(startedChannel, onDemandPeer);
+    pool.getOnDemandLinks().addLink(this);
+    // A channel that follows an idle time is no sign of a cold node.
+    reads.startWarmUp(pool.getLastHandshakeNanos());
+    writes.startWarmUp(pool.getLastHandshakeNanos());
+    ready = true;
+    return true;
+  }
+
+  /** Returns whether no call or stream depends on the link. */
+  boolean isUnused() {
+    return sentCallCount == 0 && retainCount == 0 && !hasBacklog();
+  }
+
+  /** Ends an unused link. The next call to the node creates another. */
+  void releaseChannel() {
+    discardConnection();
+    pool.removeLink(this);
+  }
+
+  @Override
+  public void onClose(CloseReason reason, String detail) {
+    if (startedChannel == null || !startedChannel.isAnswered()) {
+      super.onClose(reason, detail);
+    } else if (isUnused()) {
+      releaseChannel();
+    } else {
+      closeConnection();
+    }
+  }
+
+  /** The sample may be from an earlier boot of the node, so the next attempts get new origins. */
+  private void handleRejection() {
+    clock = null;
+    pool.getOnDemandLinks().discardClock(nodeId);
+    handshakeRequired = true;
+    pool.getListener().onAttemptsRejected(this);
+    closeConnection();
+  }
+
   @Override
   @Nullable Connection createConnection(long nowNanos) {
     Hello hello = pool.createHello(Role.CLIENT, nodeId);
@@ -317,6 +392,7 @@ public final class NodeLink extends Link {
           pool.getListener().onRouteNotice(notice);
         }
       }
+      case FrameTypes.CHANNEL_REJECTION -> handleRejection();
       case FrameTypes.RELAY_HINT -> pool.getListener().onRelayHint(RelayHint.decode(body));
       default -> {
         PushListener listener = pool.getPushListener();
@@ -343,6 +419,11 @@ public final class NodeLink extends Link {
       clock =
           new NodeClock(
               peerNanos, requestNanos, nowNanos, connector == null ? pool.getUnslewedTime() : null);
+      handshakeRequired = false;
+      if (!forwarded && OnDemandLinks.isSupported(getWelcome()) && pool.canStartChannels(this)) {
+        onDemandPeer = getWelcome();
+        pool.getOnDemandLinks().addLink(this);
+      }
       if (nowNanos - requestNanos > MAX_HANDSHAKE_NANOS) {
         sendProbe(loop.getNanos());
         if (!urgent) { // If the sample is too old, a refusal takes no longer than the probe.
@@ -371,6 +452,14 @@ public final class NodeLink extends Link {
 
   @Override
   void handleDisconnect() {
+    if (onDemandPeer != null) {
+      pool.getOnDemandLinks().removeLink(this);
+      if (clock != null) {
+        pool.getOnDemandLinks().saveClock(onDemandPeer, clock);
+      }
+    }
+    onDemandPeer = null;
+    startedChannel = null;
     clock = null;
     ready = false;
     awaitingSample = false;
@@ -462,6 +551,13 @@ public final class NodeLink extends Link {
     }
     lastUseNanos = nowNanos;
     call.sendNanos = nowNanos;
+    sentCallCount++;
+    if (startedChannel != null && call.windowBytes > Channel.MAX_SINGLE_CALL_BYTES) {
+      startedChannel.keepOpen();
+    }
+    if (connector != null && onDemandPeer != null) {
+      pool.getOnDemandLinks().refreshClocksIfDue(getGateway(), nowNanos);
+    }
     getBacklog(call).addBytesInFlight(call.windowBytes);
     call.bytesInFlightAtSend = getBacklog(call).getBytesInFlight();
     pool.addBytesInFlight(call.windowBytes);

@@ -1,5 +1,6 @@
 package io.tenure.client.internal.link;
 
+import io.tenure.protocol.channel.StartedChannel;
 import io.tenure.client.ClientOptions;
 import io.tenure.client.internal.support.ClientCounters;
 import io.tenure.client.internal.support.ClientRuntime;
@@ -12,7 +13,7 @@ import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.UnslewedTime;
 import io.tenure.runtime.Address;
-import io.tenure.runtime.ChannelProvider;
+import io.tenure.protocol.channel.ChannelProvider;
 import io.tenure.runtime.Connection;
 import io.tenure.runtime.ConnectionHandler;
 import io.tenure.runtime.EventLoop;
@@ -56,6 +57,7 @@ public final class NodeLinks {
   private final DelayEstimator delayEstimator = new DelayEstimator();
   private final RetryTokens retryTokens = new RetryTokens();
   private final RetryTokens searchTokens = new RetryTokens();
+  private final OnDemandLinks onDemandLinks;
   private final Map<Address, EndpointLink> endpointLinks = new LinkedHashMap<>();
   private final Set<NodeLink> retainedLinks = new LinkedHashSet<>();
   private @Nullable NodeLink[] linksByNodeId = new NodeLink[0];
@@ -80,6 +82,7 @@ public final class NodeLinks {
   /** When a slow frame was last seen on a socket on which a snapshot's scan waited. */
   private long slowPageNanos = Long.MIN_VALUE;
 
+  private long lastHandshakeNanos;
   private long restoreId;
   private long nextForwarderChangeNanos = Long.MIN_VALUE;
   private boolean closed;
@@ -96,6 +99,8 @@ public final class NodeLinks {
     this.loop = runtime.loop();
     LongSupplier unslewedClock = runtime.unslewedClock();
     this.unslewedTime = unslewedClock == null ? null : new UnslewedTime(loop, unslewedClock);
+    this.onDemandLinks = new OnDemandLinks(loop);
+    this.lastHandshakeNanos = loop.getNanos();
     this.counters = counters;
     this.listener = listener;
     this.idleTimeoutNanos = options.getIdleTimeout().toNanos();
@@ -164,7 +169,26 @@ public final class NodeLinks {
     return newLink;
   }
 
-  /** Returns the node's link, or null if it has never been used. */
+  /** Forgets a closed link, unless it has an alternative or remembers a failure. */
+  void removeLink(NodeLink link) {
+    NodeLink first = findLink(link.getNodeId());
+    if (first != null && first.urgentLink == link && isDisposable(link)) {
+      first.urgentLink = null;
+    }
+    if (first != null && isDisposable(first)) {
+      linksByNodeId[link.getNodeId()] = null;
+    }
+  }
+
+  private static boolean isDisposable(NodeLink link) {
+    return !link.isOpen()
+        && link.isUnused()
+        && !link.isSuspected()
+        && link.urgentLink == null
+        && link.forwardedLink == null;
+  }
+
+  /** Returns the node's link, or null if it has none. */
   public @Nullable NodeLink findLink(int nodeId) {
     return nodeId >= 0 && nodeId < linksByNodeId.length ? linksByNodeId[nodeId] : null;
   }
@@ -410,6 +434,39 @@ public final class NodeLinks {
     return link.isUrgent() && urgentGateway != null ? urgentGateway : gateway;
   }
 
+  /** Returns whether the path of {@code link} allows channels without a handshake. */
+  boolean canStartChannels(NodeLink link) {
+    GatewayConnector connector = link.getConnector();
+    return restoreId == 0 // Only a handshake names a restore.
+        && (connector == null
+            ? channels != null
+            : OnDemandLinks.isSupported(connector.getCurrent().getWelcome()));
+  }
+
+  /** Returns null if {@code link} needs a handshake. */
+  @Nullable StartedChannel tryStartChannel(NodeLink link, long nowNanos) {
+    if (!canStartChannels(link)) {
+      return null;
+    }
+    GatewayConnector connector = link.getConnector();
+    return connector != null
+        ? onDemandLinks.tryStartChannel(link, connector, nowNanos)
+        : onDemandLinks.tryStartChannel(link, Objects.requireNonNull(channels), nowNanos);
+  }
+
+  OnDemandLinks getOnDemandLinks() {
+    return onDemandLinks;
+  }
+
+  /** Returns when the latest socket was established, or else when the client was created. */
+  long getLastHandshakeNanos() {
+    return lastHandshakeNanos;
+  }
+
+  long getIdleTimeoutNanos() {
+    return idleTimeoutNanos;
+  }
+
   Hello createHello(Role role, int targetNodeId) {
     return new Hello(clusterId, role, Member.NONE)
         .withRestoreId(restoreId)
@@ -429,6 +486,7 @@ public final class NodeLinks {
   }
 
   void countConnection(Address address, boolean reopened) {
+    lastHandshakeNanos = loop.getNanos();
     counters.countConnection(address);
     if (reopened) {
       counters.connectionsReopened.incrementAndGet();

@@ -13,7 +13,7 @@ import io.tenure.client.consumer.Consumers;
 import io.tenure.client.consumer.FeedConsumer;
 import io.tenure.client.internal.facade.Clients;
 import io.tenure.runtime.Address;
-import io.tenure.runtime.ChannelProvider;
+import io.tenure.protocol.channel.ChannelProvider;
 import io.tenure.runtime.Connection;
 import io.tenure.runtime.ConnectionHandler;
 import io.tenure.runtime.Network;

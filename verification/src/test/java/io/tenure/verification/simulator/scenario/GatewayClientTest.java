@@ -57,7 +57,7 @@ class GatewayClientTest extends GatewayScenario {
     cluster.runFor(ofSeconds(20));
     assertThat(probes.getMatchCount()).as("one per 600 ms").isLessThanOrEqualTo(34);
 
-    FrameRules.Rule moves = rules.countFrames(selectFrames(host, second, FrameTypes.CHANNEL_OPEN));
+    FrameRules.Rule moves = countNewChannels(second);
     first.pause();
     cluster.runUntil(moves::hasMatched, ofMillis(900));
   }
@@ -66,7 +66,7 @@ class GatewayClientTest extends GatewayScenario {
   void staysWithItsGatewayWhileOnlyAPartitionStalls() {
     runPuts(6);
     cluster.getSecondaries(0).forEach(SimulatedHost::pause);
-    FrameRules.Rule moves = rules.countFrames(selectFrames(host, second, FrameTypes.CHANNEL_OPEN));
+    FrameRules.Rule moves = countNewChannels(second);
 
     CompletableFuture<Long> put = worker.putAsync("key", "value");
     cluster.runFor(ofSeconds(5));
@@ -172,5 +172,11 @@ class GatewayClientTest extends GatewayScenario {
                 .and(frame -> frame.target().equals(first.getMachine())));
     cluster.awaitResult(worker.getAsync("key"));
     return requests.hasMatched() ? first : second;
+  }
+
+  private FrameRules.Rule countNewChannels(SimulatedGateway gateway) {
+    return rules.countFrames(
+        selectFrames(host, gateway, FrameTypes.CHANNEL_OPEN)
+            .or(selectFrames(host, gateway, FrameTypes.CHANNEL_START)));
   }
 }

@@ -21,6 +21,7 @@ final class VariantCatalog {
             HoldVariants.listVariants(),
             SharedLockVariants.listVariants(),
             GatewayVariants.listVariants(),
+            SingleCallVariants.listVariants(),
             JoinVariants.listVariants(),
             ServerClockVariants.listVariants(),
             RecordAgesVariants.listVariants(),
