@@ -12,4 +12,8 @@ renewal, the response states the time that the grant had left.
 
 **Cost.** A grant that is delivered over 3 s after `wait_ms` has less than a full period, so its caller renews at once.
 
+**Later.** R13 then ruled out the time left of a poll, and such a grant got `valid_for_ms` 0, although its lease had most of a period left. The arrival is known only to 2 s, so a stall of 1 to 3 s
+beyond the wait sufficed. The request now remembers the deadline of its acquisition and of each renewal during the wait, which R13 allows, and states the latest.
+Renewing anyway would bring the fault above back. `HttpFailoverTest.deliversAUsableGrantAfterAPauseBeyondTheWait` got 0 before.
+
 **Test.** `RequestAgeTest.noticesADisconnectionDuringAPause` covers the check.

@@ -1,5 +1,6 @@
 package io.tenure.http.api;
 
+import java.util.concurrent.atomic.AtomicLong;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tenure.client.system.Conversions;
 import io.tenure.client.system.OperationClient;
@@ -51,6 +52,12 @@ final class LockRequest {
 
   /** On a clock that is not slewed, because the response credits the caller with the wait (R21). */
   private final long startNanos = BootClock.getNanos();
+
+  /**
+   * A time from the request's arrival that precedes the lease's deadline, by the acquisition or the
+   * latest renewal of this request (R13), or 0.
+   */
+  private final AtomicLong knownValidMillis = new AtomicLong();
 
   private long nextRenewalMillis;
 
@@ -135,6 +142,7 @@ final class LockRequest {
 
   private Result awaitGrant(Result.Queued queued) {
     long leaseId = queued.leaseId();
+    knownValidMillis.set(queued.remainingMillis());
     long pollMillis = Math.min(MAX_POLL_MILLIS, acquire.periodMillis() / 3);
     // A repeated request takes over a lease of unknown age.
     nextRenewalMillis = idempotencyKey != null ? 0 : getRenewalIntervalMillis();
@@ -176,9 +184,17 @@ final class LockRequest {
   private void renewIfDue(long leaseId) {
     if (getElapsedMillis() >= nextRenewalMillis) {
       nextRenewalMillis = getElapsedMillis() + getRenewalIntervalMillis();
-      if (createsLease) {
-        var _ = startRenewal(leaseId);
+      long elapsedMillis = getElapsedMillis();
+      CompletableFuture<Result> renewal = createsLease ? startRenewal(leaseId) : null;
+      if (renewal != null) {
+        var _ = renewal.thenAccept(result -> recordRenewal(elapsedMillis, result));
       }
+    }
+  }
+
+  private void recordRenewal(long sendMillis, Result result) {
+    if (result instanceof Result.LeaseGranted lease && lease.remainingMillis() > 0) {
+      knownValidMillis.accumulateAndGet(sendMillis + lease.remainingMillis(), Math::max);
     }
   }
 
@@ -316,14 +332,14 @@ final class LockRequest {
 
   /**
    * Renews the lease, and returns a time from the request's arrival that precedes its deadline. The
-   * caller counts from its first send (R13). Returns 0 without a renewal, because the time left
-   * that a poll states is only an estimate.
+   * caller counts from its first send (R13). If it must not renew, the earlier renewals
+   * count, because the time left that a poll states is only an estimate.
    */
   private long restartPeriod(Result.LockGranted grant) {
     long elapsedMillis = getElapsedMillis();
     CompletableFuture<Result> pendingRenewal = startRenewal(grant.leaseId());
     if (pendingRenewal == null) {
-      return 0;
+      return knownValidMillis.get();
     }
     Result renewal = pendingRenewal.join();
     if (!(renewal instanceof Result.LeaseGranted)) {
