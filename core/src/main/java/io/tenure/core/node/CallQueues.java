@@ -1,9 +1,9 @@
 package io.tenure.core.node;
 
-import io.tenure.core.admission.Caller;
 import io.tenure.core.Counters;
 import io.tenure.core.NodeContext;
 import io.tenure.core.admission.Admission;
+import io.tenure.core.admission.Caller;
 import io.tenure.core.admission.CommitWindow;
 import io.tenure.core.admission.FairQueue;
 import io.tenure.core.admission.WorkClass;
@@ -62,7 +62,11 @@ final class CallQueues {
    * @param onStalled closes the connection of a caller that holds scarce memory and does not read
    */
   CallerQueue createQueue(
-      Connection connection, Caller caller, Principal principal, long restoreId, Runnable onStalled) {
+      Connection connection,
+      Caller caller,
+      Principal principal,
+      long restoreId,
+      Runnable onStalled) {
     return new CallerQueue(
         this,
         queuesByPrincipal.computeIfAbsent(principal.getName(), _ -> createFairQueues()),

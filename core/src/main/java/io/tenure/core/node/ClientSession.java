@@ -1,8 +1,6 @@
 package io.tenure.core.node;
 
 import io.tenure.core.admission.Caller;
-import io.tenure.protocol.channel.Channel;
-import io.tenure.protocol.channel.ChannelStart;
 import io.tenure.core.feed.WatchSession;
 import io.tenure.core.manager.ManagerLink;
 import io.tenure.core.manager.cluster.AdminAudit;
@@ -15,6 +13,8 @@ import io.tenure.protocol.Role;
 import io.tenure.protocol.access.AuditLog;
 import io.tenure.protocol.access.OperationAuthorizer;
 import io.tenure.protocol.access.Principal;
+import io.tenure.protocol.channel.Channel;
+import io.tenure.protocol.channel.ChannelStart;
 import io.tenure.protocol.map.MapRequest;
 import io.tenure.protocol.map.RouteWatch;
 import io.tenure.protocol.request.AdminMessage;
@@ -79,11 +79,17 @@ final class ClientSession implements ConnectionHandler {
     Caller caller =
         start == null
             ? queues.createCaller(principal)
-            : gateway.getForwardedCallers().getOrCreateCaller(principal.getName(), start.callerId());
+            : gateway
+                .getForwardedCallers()
+                .getOrCreateCaller(principal.getName(), start.callerId());
     // Any client can read the restore id from the map.
     this.queue =
         queues.createQueue(
-            connection, caller, principal, principal.isAdmin() ? restoreId : 0, this::closeConnection);
+            connection,
+            caller,
+            principal,
+            principal.isAdmin() ? restoreId : 0,
+            this::closeConnection);
     this.authorizer = new OperationAuthorizer(principal);
   }
 

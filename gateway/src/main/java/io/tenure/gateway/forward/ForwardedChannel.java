@@ -1,9 +1,9 @@
 package io.tenure.gateway.forward;
 
-import io.tenure.protocol.channel.ChannelStart;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.channel.Channel;
+import io.tenure.protocol.channel.ChannelStart;
 import io.tenure.protocol.feed.FeedSubscribe;
 import io.tenure.protocol.feed.WatchClose;
 import io.tenure.protocol.feed.WatchOpen;

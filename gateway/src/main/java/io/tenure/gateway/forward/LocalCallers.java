@@ -1,13 +1,13 @@
 package io.tenure.gateway.forward;
 
 import io.tenure.protocol.channel.Channel;
+import io.tenure.protocol.channel.ChannelProvider;
 import io.tenure.protocol.channel.ChannelStart;
 import io.tenure.protocol.channel.StartedChannel;
+import io.tenure.protocol.handshake.Authenticate;
 import io.tenure.protocol.handshake.Welcome;
 import io.tenure.protocol.request.NodeClock;
-import io.tenure.protocol.handshake.Authenticate;
 import io.tenure.runtime.Address;
-import io.tenure.protocol.channel.ChannelProvider;
 import io.tenure.runtime.Connection;
 import io.tenure.runtime.ConnectionFilter;
 import io.tenure.runtime.ConnectionHandler;

@@ -1,17 +1,17 @@
 package io.tenure.gateway.forward;
 
-import io.tenure.protocol.channel.Channel;
-import io.tenure.protocol.channel.ChannelStart;
-import io.tenure.protocol.channel.NodeClocks;
-import io.tenure.protocol.handshake.WireSupport;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.Role;
 import io.tenure.protocol.channel.BindCredential;
+import io.tenure.protocol.channel.Channel;
 import io.tenure.protocol.channel.ChannelOpen;
+import io.tenure.protocol.channel.ChannelStart;
 import io.tenure.protocol.channel.Multiplexer;
+import io.tenure.protocol.channel.NodeClocks;
 import io.tenure.protocol.handshake.Authenticate;
 import io.tenure.protocol.handshake.Refusal;
 import io.tenure.protocol.handshake.Welcome;
+import io.tenure.protocol.handshake.WireSupport;
 import io.tenure.protocol.request.ClockProbe;
 import io.tenure.protocol.request.NodeClock;
 import io.tenure.runtime.Address;
@@ -153,7 +153,9 @@ final class NodeConnection implements ConnectionHandler {
     probeIfDue();
   }
 
-  /** Returns null unless the node has accepted the connection, and supports {@link #startChannel}. */
+  /**
+   * Returns null unless the node has accepted the connection, and supports {@link #startChannel}.
+   */
   NodeClocks.@Nullable Sample findSample(long nowNanos) {
     if (startWelcome == null || clock == null) {
       return null;

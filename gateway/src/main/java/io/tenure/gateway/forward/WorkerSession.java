@@ -1,8 +1,5 @@
 package io.tenure.gateway.forward;
 
-import io.tenure.protocol.channel.ChannelStart;
-import io.tenure.protocol.handshake.Hello;
-import io.tenure.protocol.handshake.WireSupport;
 import io.tenure.core.admission.Admission;
 import io.tenure.core.admission.MemoryAccount;
 import io.tenure.core.manager.ClusterSettings;
@@ -12,10 +9,13 @@ import io.tenure.protocol.Role;
 import io.tenure.protocol.access.Principal;
 import io.tenure.protocol.channel.Channel;
 import io.tenure.protocol.channel.ChannelOpen;
+import io.tenure.protocol.channel.ChannelStart;
 import io.tenure.protocol.channel.Envelope;
 import io.tenure.protocol.channel.Multiplexer;
 import io.tenure.protocol.channel.RawFrame;
+import io.tenure.protocol.handshake.Hello;
 import io.tenure.protocol.handshake.Refusal;
+import io.tenure.protocol.handshake.WireSupport;
 import io.tenure.protocol.map.MapRequest;
 import io.tenure.protocol.map.NodeInfo;
 import io.tenure.protocol.request.AdminMessage;
@@ -181,7 +181,8 @@ final class WorkerSession extends CallerConnection {
     NodeInfo node = forwarder.findNode(open.targetNodeId());
     if (node == null) {
       channel.close(CloseReason.UNREACHABLE, Forwarder.describeUnknownNode(open.targetNodeId()));
-    } else if (!tryForwardChannel(channel, forwarder.getNodes().getConnection(node, open.urgent()))) {
+    } else if (!tryForwardChannel(
+        channel, forwarder.getNodes().getConnection(node, open.urgent()))) {
       channel.close(
           CloseReason.UNREACHABLE,
           "the client has reached its limit of %d channels to %s"
@@ -244,8 +245,7 @@ final class WorkerSession extends CallerConnection {
         refuse(ErrorCode.UNAVAILABLE, "the gateway reaches no node");
         return;
       }
-      adminChannel =
-          node.openChannel(getCredential(), peerAddress, new AdminHandler());
+      adminChannel = node.openChannel(getCredential(), peerAddress, new AdminHandler());
       adminChannel.send(forwarder.getNodes().createHello(Role.CLIENT));
     }
     if (!adminChannel.isWritable()) {

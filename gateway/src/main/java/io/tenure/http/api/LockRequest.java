@@ -1,6 +1,5 @@
 package io.tenure.http.api;
 
-import java.util.concurrent.atomic.AtomicLong;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tenure.client.system.Conversions;
 import io.tenure.client.system.OperationClient;
@@ -21,6 +20,7 @@ import java.time.Duration;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -332,8 +332,8 @@ final class LockRequest {
 
   /**
    * Renews the lease, and returns a time from the request's arrival that precedes its deadline. The
-   * caller counts from its first send (R13). If it must not renew, the earlier renewals
-   * count, because the time left that a poll states is only an estimate.
+   * caller counts from its first send (R13). If it must not renew, the earlier renewals count,
+   * because the time left that a poll states is only an estimate.
    */
   private long restartPeriod(Result.LockGranted grant) {
     long elapsedMillis = getElapsedMillis();

@@ -153,7 +153,9 @@ public final class ChannelService implements Acceptor.Service {
           Multiplexer.MAX_CHANNELS,
           channel -> {
             ConnectionHandler session =
-                authenticated ? acceptor.startSession(channel, start.target(), start.features()) : null;
+                authenticated
+                    ? acceptor.startSession(channel, start.target(), start.features())
+                    : null;
             if (session == null) {
               channel.rejectStart();
             } else {

@@ -1,6 +1,5 @@
 package io.tenure.protocol.channel;
 
-import java.util.function.Consumer;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.access.Principal;
 import io.tenure.runtime.ByteReader;
@@ -16,6 +15,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**

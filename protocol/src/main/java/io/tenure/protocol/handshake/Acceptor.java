@@ -121,7 +121,8 @@ public final class Acceptor {
    * Returns a client's session on a channel without a handshake, or null if the client expects
    * another node or incarnation than this one, or may not connect.
    */
-  public @Nullable ConnectionHandler startSession(Connection channel, Member target, long features) {
+  public @Nullable ConnectionHandler startSession(
+      Connection channel, Member target, long features) {
     Service service = services.get(Role.CLIENT);
     if (service == null
         || !target.equals(identity)
@@ -135,7 +136,9 @@ public final class Acceptor {
     return new RefusingHandler(channel, service.acceptConnection(channel, hello));
   }
 
-  /** Counts a result of {@link #startSession} toward the limit of channels, or returns a refusal. */
+  /**
+   * Counts a result of {@link #startSession} toward the limit of channels, or returns a refusal.
+   */
   public @Nullable Refusal countSession(Connection channel, ConnectionHandler session) {
     Refusal refusal = channels.makeRoom(channel);
     if (refusal == null) {

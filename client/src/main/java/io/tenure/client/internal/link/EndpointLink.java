@@ -1,10 +1,10 @@
 package io.tenure.client.internal.link;
 
-import io.tenure.protocol.channel.NodeClocks;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.Role;
 import io.tenure.protocol.channel.Multiplexer;
+import io.tenure.protocol.channel.NodeClocks;
 import io.tenure.protocol.handshake.EndpointKind;
 import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.runtime.Address;

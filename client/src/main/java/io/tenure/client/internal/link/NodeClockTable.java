@@ -19,7 +19,8 @@ final class NodeClockTable {
    * @param receiveNanos a local time that follows the reading
    * @param fromResponse whether the sample ended a call of this client
    */
-  record Entry(Member node, long features, long nodeNanos, long receiveNanos, boolean fromResponse) {
+  record Entry(
+      Member node, long features, long nodeNanos, long receiveNanos, boolean fromResponse) {
     /** The result's ranges (R21) are not valid, and a gateway replaces them. */
     NodeClock createClock() {
       return new NodeClock(nodeNanos, receiveNanos, receiveNanos);

@@ -1,14 +1,13 @@
 package io.tenure.client.internal.link;
 
-import io.tenure.protocol.channel.Channel;
-import io.tenure.protocol.channel.StartedChannel;
-import io.tenure.protocol.handshake.Welcome;
-import io.tenure.protocol.handshake.WireSupport;
-import io.tenure.runtime.CloseReason;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.Role;
+import io.tenure.protocol.channel.Channel;
+import io.tenure.protocol.channel.StartedChannel;
 import io.tenure.protocol.handshake.Hello;
+import io.tenure.protocol.handshake.Welcome;
+import io.tenure.protocol.handshake.WireSupport;
 import io.tenure.protocol.map.RouteNotice;
 import io.tenure.protocol.map.RouteWatch;
 import io.tenure.protocol.request.ClockProbe;
@@ -21,6 +20,7 @@ import io.tenure.protocol.request.Request;
 import io.tenure.protocol.request.Response;
 import io.tenure.runtime.Address;
 import io.tenure.runtime.ByteReader;
+import io.tenure.runtime.CloseReason;
 import io.tenure.runtime.Connection;
 import io.tenure.runtime.MalformedDataException;
 import io.tenure.runtime.Message;
@@ -56,7 +56,9 @@ public final class NodeLink extends Link {
   private @Nullable GatewayConnector connector;
   private @Nullable NodeClock clock;
 
-  /** The node's handshake, or what stands for it, while this is one of the {@link OnDemandLinks}. */
+  /**
+   * The node's handshake, or what stands for it, while this is one of the {@link OnDemandLinks}.
+   */
   private @Nullable Welcome onDemandPeer;
 
   /** The connection, if it had no handshake. */

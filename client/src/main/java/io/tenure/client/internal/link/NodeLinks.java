@@ -1,10 +1,11 @@
 package io.tenure.client.internal.link;
 
-import io.tenure.protocol.channel.StartedChannel;
 import io.tenure.client.ClientOptions;
 import io.tenure.client.internal.support.ClientCounters;
 import io.tenure.client.internal.support.ClientRuntime;
 import io.tenure.protocol.Role;
+import io.tenure.protocol.channel.ChannelProvider;
+import io.tenure.protocol.channel.StartedChannel;
 import io.tenure.protocol.handshake.EndpointKind;
 import io.tenure.protocol.handshake.Hello;
 import io.tenure.protocol.handshake.Welcome;
@@ -13,7 +14,6 @@ import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.UnslewedTime;
 import io.tenure.runtime.Address;
-import io.tenure.protocol.channel.ChannelProvider;
 import io.tenure.runtime.Connection;
 import io.tenure.runtime.ConnectionHandler;
 import io.tenure.runtime.EventLoop;

@@ -2,9 +2,12 @@ package io.tenure.verification.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tenure.gateway.forward.RecordingConnection;
+import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.Role;
 import io.tenure.protocol.access.AuthenticationException;
+import io.tenure.protocol.access.Delegation;
 import io.tenure.protocol.access.Principal;
 import io.tenure.protocol.channel.BindCredential;
 import io.tenure.protocol.channel.Channel;
@@ -14,14 +17,12 @@ import io.tenure.protocol.channel.Multiplexer;
 import io.tenure.protocol.channel.SecurePeer;
 import io.tenure.protocol.handshake.Acceptor;
 import io.tenure.protocol.handshake.Authenticate;
-import io.tenure.protocol.access.Delegation;
 import io.tenure.protocol.handshake.Hello;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.request.ClockProbe;
 import io.tenure.protocol.request.Credit;
 import io.tenure.protocol.request.Response;
 import io.tenure.protocol.request.Result;
-import io.tenure.protocol.ErrorCode;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.CloseReason;
 import io.tenure.runtime.Connection;
@@ -36,7 +37,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
-import io.tenure.gateway.forward.RecordingConnection;
 import org.junit.jupiter.api.Test;
 
 /** Both ends agree on the lifetime of a channel without a handshake, whichever frames cross. */
@@ -56,7 +56,8 @@ class ChannelStartTest {
   private final Multiplexer opener = new Multiplexer(loop, toNode);
   private final Acceptor acceptor = new Acceptor(loop, UUID.randomUUID(), 1000, MAX_SESSIONS);
   private final ConnectionHandler node =
-      new ChannelService(loop, acceptor).acceptConnection(toGateway, new Hello(Hello.ANY_CLUSTER, Role.GATEWAY, Member.NONE));
+      new ChannelService(loop, acceptor)
+          .acceptConnection(toGateway, new Hello(Hello.ANY_CLUSTER, Role.GATEWAY, Member.NONE));
   private final List<Connection> sessions = new ArrayList<>();
   private final List<Integer> receivedByNode = new ArrayList<>();
   private final List<Integer> receivedByCaller = new ArrayList<>();

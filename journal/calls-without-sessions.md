@@ -1,0 +1,49 @@
+# Calls without a session
+
+## Problem
+
+Through a gateway, each pair of client and node had a channel on two hops and a session of 2 KiB on the node, for five idle minutes. A node with a heap of 3 GiB refused beyond 61,440 of them.
+130,000 clients on 300 nodes would be 39 million pairs. The first call of each pair also waited for a handshake with the node.
+
+## What the handshake was for
+
+A write carries a deadline and an origin on the node's clock (R10), so the client needs a sample of that clock before its first attempt. These options were reasoned about, and only the last was built.
+
+| Option | Result |
+| --- | --- |
+| The gateway converts a deadline from its own clock | Unsafe: a gateway that is frozen with a request in its socket takes it for a new one |
+| The client names a time of the gateway, which resolves it to an earlier sample of the node | The deadline is safe. But the client never learns the origin, and a retry through another gateway needs it |
+| A window on the wall clock, as for HTTP | Java clients would depend on wall clocks |
+| **The gateway gives its clients its samples of all nodes** | About 10 B per node, with the first map and then every 10 s of calls. An age that is understated only shortens a deadline |
+
+A sample from the node's previous boot would give a deadline and an origin that are too late, and a closed connection no longer discards it. So the start names the incarnation, and the node rejects any other.
+
+## The lifetime of a channel
+
+| Option | Result |
+| --- | --- |
+| New frames for calls, with the caller in each, and no channel | Windows, backlogs, shared watches and both kinds of disconnect would each need a second implementation |
+| The client closes idle channels soon | A packet more for each call of a sparse client |
+| The node closes idle channels | A close that crosses a request loses it |
+| **A channel ends with its first answer, unless one end keeps it** | No frame for the end. Everything that a session provides still comes from `ClientSession` |
+
+| What a session provided | How it holds |
+| --- | --- |
+| Order (R22) | A second call keeps the channel. If it crosses the first answer, it opens a new session, and the first call is complete by then |
+| Principal and revocation | The start names a bound credential, which the node checks every second |
+| Share of memory | `ForwardedCallers` keeps a caller's accounts while they hold locks, leases or request ids |
+| Share of the loop | A frame over 4 KiB, or a call within 100 ms of a response, keeps the session and its debt |
+| Windows | A Credit keeps the channel |
+| Cancellation | The channel is open while its call waits, so a close reaches the node as before |
+| Priority of renewals | The start selects the gateway's second connection, which is now open before its first use |
+| Definite refusals | A rejection says that no unanswered call has reached a session. The client then uses a handshake, which reports the cause |
+
+The cost is in that last row. A new caller's write to a node that has just fallen silent used to wait for the handshake, and failed without effect. It is now sent, and can end with an unknown outcome, as a write on an open channel always could.
+After 500 ms of silence the gateway rejects starts.
+
+## What failed
+
+| Attempt | Result |
+| --- | --- |
+| Each new link began the load shedder's warm-up of 10 s, as a new connection does | `SmallCallersTest`: no call was shed before the first handover, which prolonged the warm-up, and the p50 was 6.4 s instead of 0.7. The warm-up now counts from the client's last socket |
+| Rejecting starts after 200 ms of silence | An overloaded node is silent for that long, and each rejection cost it a handshake |
