@@ -126,7 +126,7 @@ class SingleCallTest extends GatewayScenario {
     Throwable refusal = null;
     for (int index = 0; index < 100 && refusal == null; index++) {
       CompletableFuture<Lock> lock =
-          worker.acquireLockAsync("lock-" + index, LockOptions.ttl(ofSeconds(600)));
+          worker.acquireLockAsync("lock-" + index, LockOptions.ttl(ofSeconds(500)));
       refusal = cluster.awaitResult(lock.handle((_, failure) -> failure));
       cluster.runFor(ofMillis(200));
     }
