@@ -21,6 +21,12 @@ public final class ReplicaLog {
   private static final int MIN_PREFETCH_RECORDS = 3;
   private static final int MAX_PREFETCH_RECORDS = 24;
 
+  /** Bounds the time for which one log's deferred records occupy the loop. */
+  static final int MAX_DEFERRED_RECORDS = 2 * MAX_PREFETCH_RECORDS;
+
+  /** A larger record gains nothing from a batch, and would hold memory meanwhile. */
+  static final int MAX_DEFERRED_RECORD_BYTES = 8 << 10;
+
   /** Receives the log's progress. */
   public interface Listener {
     default void onSynced() {}
@@ -54,6 +60,14 @@ public final class ReplicaLog {
   /** The last record that this replica has received as a learner. */
   private long learnedIndex;
 
+  /** The last record that must be applied without a delay. */
+  private long urgentIndex;
+
+  /** The last record that the {@link ApplyQueue} has counted. */
+  private long deferredIndex;
+
+  private boolean applyDeferred;
+  private boolean inApplyQueue;
   private int pinCount;
 
   private int resetCount;
@@ -258,6 +272,17 @@ public final class ReplicaLog {
     }
   }
 
+  /**
+   * Sets whether committed records may wait in the {@link ApplyQueue}, which suits only a listed
+   * secondary. Those that wait are applied when it ends.
+   */
+  public void setApplyDeferred(boolean deferred) {
+    if (deferred != applyDeferred) {
+      applyDeferred = deferred;
+      applyCommittedRecords();
+    }
+  }
+
   /** Keeps applied records in the tail until {@link #unpinTail}. */
   public void pinTail() {
     pinCount++;
@@ -352,6 +377,14 @@ public final class ReplicaLog {
     listener.onSynced();
   }
 
+  /** Ends this log's wait in the {@link ApplyQueue}, and returns the number of applied records. */
+  long applyDeferredRecords() {
+    inApplyQueue = false;
+    long previousIndex = appliedIndex;
+    applyRecords(getApplicableIndex());
+    return appliedIndex - previousIndex;
+  }
+
   private void saveClockSample(ClockSample sample) {
     store.saveClockSample(partition, ages.completeSample(sample));
   }
@@ -375,10 +408,30 @@ public final class ReplicaLog {
     tail.addLast(record);
     tailGaps.addRecord(lastIndex, record.getIndex());
     lastIndex = record.getIndex();
+    if (record.getKind() != LogRecord.Kind.EFFECTS
+        || record.getSize() > MAX_DEFERRED_RECORD_BYTES) {
+      urgentIndex = lastIndex;
+    }
   }
 
   private void applyCommittedRecords() {
-    applyRecords(Math.min(commitIndex, getAcknowledgeableIndex()));
+    long targetIndex = getApplicableIndex();
+    if (!applyDeferred
+        || appliedIndex < urgentIndex
+        || targetIndex - appliedIndex >= MAX_DEFERRED_RECORDS) {
+      applyRecords(targetIndex);
+    } else if (targetIndex > appliedIndex) {
+      logs.applyQueue.countDeferredRecords(targetIndex - Math.max(appliedIndex, deferredIndex));
+      deferredIndex = targetIndex;
+      if (!inApplyQueue) {
+        inApplyQueue = true;
+        logs.applyQueue.addLog(this);
+      }
+    }
+  }
+
+  private long getApplicableIndex() {
+    return Math.min(commitIndex, getAcknowledgeableIndex());
   }
 
   private void applyRecords(long targetIndex) {
@@ -439,5 +492,7 @@ public final class ReplicaLog {
     commitIndex = tailBaseIndex;
     appliedIndex = tailBaseIndex;
     learnedIndex = 0;
+    urgentIndex = 0;
+    deferredIndex = 0;
   }
 }

@@ -24,6 +24,8 @@ public final class ReplicaLogs {
   private record UnsyncedRecord(
       ReplicaLog log, LogRecord record, long index, int byteCount, long sequence) {}
 
+  final ApplyQueue applyQueue;
+
   private final NodeContext node;
   private final LogStore store;
   private final StateService states;
@@ -39,6 +41,7 @@ public final class ReplicaLogs {
     this.node = node;
     this.store = store;
     this.states = states;
+    this.applyQueue = new ApplyQueue(node.loop());
     store.setSyncListener(this::handleSync);
   }
 
@@ -135,6 +138,7 @@ public final class ReplicaLogs {
     }
     syncedLogs.forEach(ReplicaLog::reportSync);
     syncedLogs.clear();
+    applyQueue.checkDueLogs(nowNanos);
   }
 
   private boolean hasSyncedRecord(long syncedSequence) {

@@ -63,6 +63,7 @@ public final class Secondary {
 
   void close() {
     closed = true;
+    log.setApplyDeferred(false);
   }
 
   void handleAppend(Append append) {
@@ -73,6 +74,7 @@ public final class Secondary {
       replacementCount = 0;
     }
     listed = append.timeOrder() == Append.TimeOrder.RAISE;
+    log.setApplyDeferred(listed);
     if (listed) {
       listedNanos = node.loop().getNanos();
     }
