@@ -71,6 +71,7 @@ public final class CommittedState {
             resources.replicaAccount,
             resources.loop);
     this.rows = new RowTable(keyspace, resources.cache, resources.store);
+    rows.setServing(false);
     this.loads = new LoadQueue(rows, resources.loader, damage -> damageListener.accept(damage));
   }
 

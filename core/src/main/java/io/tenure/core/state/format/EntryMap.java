@@ -50,6 +50,10 @@ public final class EntryMap<E extends EntryMap.Entry<E>> {
   }
 
   public int computeHash(byte[] array, int keyOffset, int keyLength) {
+    return computeSeededHash(hashSeed, array, keyOffset, keyLength);
+  }
+
+  public static int computeSeededHash(long hashSeed, byte[] array, int keyOffset, int keyLength) {
     long hash = mixBits(hashSeed + keyLength);
     int endOffset = keyOffset + keyLength;
     int offset = keyOffset;

@@ -103,6 +103,7 @@ final class ReplicaState implements PartitionState {
   public void startServing(PrimaryLog log) {
     checkNotServing();
     committed.leases.startServing();
+    committed.rows.setServing(true);
     primary = new PrimaryState(resources, committed, log);
   }
 
@@ -117,7 +118,9 @@ final class ReplicaState implements PartitionState {
     PrimaryState stopped = primary;
     primary = null;
     committed.leases.stopServing();
-    return stopped == null ? List.of() : stopped.stopServing();
+    List<ClientCall> unansweredCalls = stopped == null ? List.of() : stopped.stopServing();
+    committed.rows.setServing(false);
+    return unansweredCalls;
   }
 
   @Override

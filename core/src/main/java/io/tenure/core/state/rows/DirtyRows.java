@@ -5,8 +5,10 @@ import io.tenure.core.state.format.StoreBatch;
 import io.tenure.core.state.rows.RowSegment.State;
 import io.tenure.core.store.DataDamagedException;
 import io.tenure.runtime.StateStore;
+import io.tenure.runtime.YieldPoints;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,12 +18,22 @@ final class DirtyRows {
   private final Keyspace keyspace;
   private final RowCache cache;
   private final StateStore store;
+  private final Runnable onUnindexedRowsWritten;
+
+  /** The drained rows that are neither indexed nor written, oldest first. */
+  private final ArrayDeque<UnindexedRows> unwrittenBatches = new ArrayDeque<>(0);
 
   private List<RowSegment> segments = new ArrayList<>();
+
+  /** Lists all dirty rows, or is null if all are indexed. */
+  private @Nullable UnindexedRows unindexedRows;
+
   private @Nullable RowSegment openSegment;
+  private int openSegmentIndex;
   private long byteCount;
 
-  DirtyRows(Keyspace keyspace, RowCache cache, StateStore store) {
+  DirtyRows(Keyspace keyspace, RowCache cache, StateStore store, Runnable onUnindexedRowsWritten) {
+    this.onUnindexedRowsWritten = onUnindexedRowsWritten;
     this.store = store;
     this.keyspace = keyspace;
     this.cache = cache;
@@ -31,26 +43,65 @@ final class DirtyRows {
     return byteCount;
   }
 
-  /** Returns a segment with space for {@code rowBytes}. */
-  RowSegment getSegment(int rowBytes) {
-    RowSegment segment = cache.needsDedicatedSegment(rowBytes) ? null : openSegment;
-    if (segment == null || !segment.hasSpace(rowBytes)) {
-      // Segments start small, because a node can have thousands of tables with a few rows each.
-      segment = cache.createSegment(rowBytes, byteCount / 2, State.DIRTY);
-      segments.add(segment);
-      byteCount += segment.getByteCount();
-      openSegment = segment.dedicated ? openSegment : segment;
-    }
-    return segment;
+  boolean isEmpty() {
+    return segments.isEmpty();
   }
 
-  /** Drops a row of this table that a dirty row has replaced, unless the writer still needs it. */
-  void discardRow(RowSegment segment, int offset) {
-    if (segment.state == State.WRITING) {
-      return;
+  /** Appends a row that the caller adds to the index, and returns its address. */
+  long appendRow(long tableId, int hash, byte[] key, Row row, long storedDeadlineMicros) {
+    RowSegment segment = segments.get(findSegmentIndex(key, row));
+    return RowCache.createAddress(
+        segment, segment.appendRow(tableId, hash, key, row, storedDeadlineMicros));
+  }
+
+  /** Appends a row without regard to earlier ones of its key. No dirty row may be indexed. */
+  void appendUnindexedRow(int hash, byte[] key, Row row) {
+    if (unindexedRows == null) {
+      unindexedRows = new UnindexedRows(segments);
     }
-    segment.markSuperseded(offset);
-    if (segment.dedicated) {
+    int segmentIndex = findSegmentIndex(key, row);
+    RowSegment segment = segments.get(segmentIndex);
+    segment.indexed = false;
+    unindexedRows.addRow(
+        hash,
+        segmentIndex,
+        segment.appendRow(/* tableId= */ 0, hash, key, row, RowSegment.UNKNOWN_DEADLINE));
+  }
+
+  /** Passes each unindexed row that the store may lack to {@code indexer}, oldest first. */
+  void indexRows(UnindexedRows.RowVisitor indexer) {
+    if (unindexedRows != null) {
+      unwrittenBatches.add(unindexedRows);
+      unindexedRows = null;
+    }
+    for (UnindexedRows rows; (rows = unwrittenBatches.poll()) != null; ) {
+      rows.getSegments().forEach(segment -> segment.indexed = true);
+      rows.visitRows(indexer);
+    }
+  }
+
+  /** Returns the index of a segment with space for the row. */
+  private int findSegmentIndex(byte[] key, Row row) {
+    int rowBytes = RowSegment.computeRowBytes(key.length, row.valueLength());
+    if (openSegment != null
+        && openSegment.hasSpace(rowBytes)
+        && !cache.needsDedicatedSegment(rowBytes)) {
+      return openSegmentIndex;
+    }
+    // Segments start small, because a node can have thousands of tables with a few rows each.
+    RowSegment segment = cache.createSegment(rowBytes, byteCount / 2, State.DIRTY);
+    byteCount += segment.getByteCount();
+    if (!segment.dedicated) {
+      openSegment = segment;
+      openSegmentIndex = segments.size();
+    }
+    segments.add(segment);
+    return segments.size() - 1;
+  }
+
+  /** Frees a dedicated segment whose row was replaced, unless the writer still needs it. */
+  void releaseLargeValue(RowSegment segment) {
+    if (segment.dedicated && segment.state != State.WRITING) {
       int releasedBytes = segment.releaseArray();
       cache.addBytes(-releasedBytes);
       byteCount -= segment.state == State.DIRTY ? releasedBytes : 0;
@@ -65,44 +116,74 @@ final class DirtyRows {
    */
   void drainRows(StoreBatch batch, boolean isRead, boolean hasDeadlines) {
     List<RowSegment> drained = segments;
+    UnindexedRows unindexed = unindexedRows;
     drained.forEach(segment -> segment.state = State.WRITING);
-    batch.addChange(target -> writeRows(drained, hasDeadlines, target));
+    batch.addChange(target -> writeRows(drained, unindexed, hasDeadlines, target));
     batch.addCallback(() -> drained.forEach(segment -> cache.addWrittenSegment(segment, isRead)));
+    if (unindexed != null) {
+      unwrittenBatches.add(unindexed);
+      batch.addCallback(
+          () -> {
+            if (unwrittenBatches.remove(unindexed)) {
+              onUnindexedRowsWritten.run();
+            }
+          });
+    }
     batch.addBytes(byteCount);
     segments = new ArrayList<>();
+    unindexedRows = null;
     openSegment = null;
     byteCount = 0;
   }
 
   /** Runs on the writer. */
-  private void writeRows(List<RowSegment> drained, boolean hasDeadlines, StateStore.Batch batch) {
+  private void writeRows(
+      List<RowSegment> drained,
+      @Nullable UnindexedRows unindexed,
+      boolean hasDeadlines,
+      StateStore.Batch batch) {
     SortedRows presentRows = new SortedRows();
-    for (RowSegment segment : drained) {
-      for (int offset = 0; offset < segment.endOffset; offset = segment.getNextOffset(offset)) {
-        if (segment.isSuperseded(offset)) {
-          continue;
-        }
-        Row row = segment.viewRow(offset);
-        byte[] key = segment.copyKey(offset);
-        long storedDeadlineMicros = segment.getStoredDeadlineMicros(offset);
-        if (storedDeadlineMicros == RowSegment.UNKNOWN_DEADLINE) {
-          storedDeadlineMicros = hasDeadlines ? readStoredDeadline(key) : 0;
-        }
-        if (row.isPresent()) {
-          presentRows.addRow(key, row);
-        } else {
-          batch.delete(keyspace.createKey(Keyspace.KEYS, key));
-        }
-        if (storedDeadlineMicros != 0) {
-          batch.delete(keyspace.createOrderedKey(Keyspace.DEADLINES, storedDeadlineMicros, key));
-        }
-        if (row.deadlineMicros() != 0) {
-          batch.put(
-              keyspace.createOrderedKey(Keyspace.DEADLINES, row.deadlineMicros(), key), key, 0, 0);
+    UnindexedRows.RowVisitor writer =
+        (segment, offset) -> writeRow(segment, offset, hasDeadlines, presentRows, batch);
+    if (unindexed != null) {
+      unindexed.visitLatestRows(writer);
+    } else {
+      for (RowSegment segment : drained) {
+        for (int offset = 0; offset < segment.endOffset; offset = segment.getNextOffset(offset)) {
+          if (!segment.isSuperseded(offset)) {
+            writer.visitRow(segment, offset);
+          }
         }
       }
     }
     presentRows.writeRows(keyspace, batch);
+  }
+
+  private void writeRow(
+      RowSegment segment,
+      int offset,
+      boolean hasDeadlines,
+      SortedRows presentRows,
+      StateStore.Batch batch) {
+    YieldPoints.yieldIfDue();
+    Row row = segment.viewRow(offset);
+    byte[] key = segment.copyKey(offset);
+    long storedDeadlineMicros = segment.getStoredDeadlineMicros(offset);
+    if (storedDeadlineMicros == RowSegment.UNKNOWN_DEADLINE) {
+      storedDeadlineMicros = hasDeadlines ? readStoredDeadline(key) : 0;
+    }
+    if (row.isPresent()) {
+      presentRows.addRow(key, row);
+    } else {
+      batch.delete(keyspace.createKey(Keyspace.KEYS, key));
+    }
+    if (storedDeadlineMicros != 0) {
+      batch.delete(keyspace.createOrderedKey(Keyspace.DEADLINES, storedDeadlineMicros, key));
+    }
+    if (row.deadlineMicros() != 0) {
+      batch.put(
+          keyspace.createOrderedKey(Keyspace.DEADLINES, row.deadlineMicros(), key), key, 0, 0);
+    }
   }
 
   /** Returns the TTL deadline of the stored row of {@code key}, or 0. Runs on the writer. */

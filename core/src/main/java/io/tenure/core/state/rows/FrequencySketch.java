@@ -37,7 +37,7 @@ final class FrequencySketch {
       words[agedIndex] = (words[agedIndex] >>> 1) & HALVING_MASK;
     }
     long bits = hash * MULTIPLIER;
-    int index = (int) (((bits >>> 32) * words.length) >>> 32);
+    int index = getWordIndex(bits);
     long word = words[index];
     int estimate = MAX_COUNT;
     for (int i = 0; i < COUNTER_COUNT; i++) {
@@ -51,6 +51,14 @@ final class FrequencySketch {
     }
     words[index] = word;
     return estimate;
+  }
+
+  long prefetchWord(int hash) {
+    return words[getWordIndex(hash * MULTIPLIER)];
+  }
+
+  private int getWordIndex(long bits) {
+    return (int) (((bits >>> 32) * words.length) >>> 32);
   }
 
   /** Each quarter of a word has one of the key's counters. */

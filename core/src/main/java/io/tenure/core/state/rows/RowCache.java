@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A table owns its segments until the store has their rows. Only then do they join a queue, so
  * eviction never waits for the writer. The policy is W-TinyLFU over whole segments: new rows pass
  * through a small window, and are copied to the main queue only if their keys are used often. The
- * main queue is a clock. Rows that nobody reads, as on a secondary, leave first unless they are
- * hot.
+ * main queue is a clock. Rows that nobody reads leave first unless they are hot. Those that were
+ * never indexed, as on a secondary, wait in that queue only so that their arrays are reused.
  *
  * <p>An address is a segment's id and a row's offset. It is valid until the next change or
  * eviction.
@@ -25,7 +25,8 @@ public final class RowCache {
   /** A larger row has its own array, which its readers share. */
   public static final int MAX_COPIED_ROW_BYTES = 4096;
 
-  private static final int OFFSET_BITS = 13;
+  static final int OFFSET_BITS = 13;
+
   private static final int MAX_SEGMENT_BYTES = 1 << (OFFSET_BITS + RowSegment.ALIGNMENT_BITS);
   private static final int MAX_SEGMENT_COUNT = 1 << (RowIndex.ADDRESS_BITS - OFFSET_BITS);
   private static final int MIN_SEGMENTS_PER_CACHE = 16;
@@ -84,6 +85,9 @@ public final class RowCache {
 
   final RowIndex index;
 
+  /** Keeps the compiler from removing the loads that only fill the CPU's cache. */
+  long prefetchedSum;
+
   private final long capacityBytes;
   private final int segmentBytes;
   private final List<@Nullable RowSegment> segmentsById = new ArrayList<>();
@@ -99,7 +103,7 @@ public final class RowCache {
   private long allocatedBytes;
   private long pinnedValueBytes;
   private int retainedRowCount;
-  private int lastTableId;
+  private long lastTableId;
 
   public RowCache(long capacityBytes, long hashSeed) {
     this.hashSeed = hashSeed;
@@ -125,9 +129,8 @@ public final class RowCache {
     return Objects.requireNonNull(segmentsById.get((int) (address >>> OFFSET_BITS)));
   }
 
-  int allocateTableId() {
-    lastTableId = Math.incrementExact(lastTableId);
-    return lastTableId;
+  long allocateTableId() {
+    return ++lastTableId;
   }
 
   /** Counts memory outside the segments against the capacity. */
@@ -208,7 +211,13 @@ public final class RowCache {
       sketch = new FrequencySketch(rowCount);
     }
     RowSegment segment = queue.removeOldestSegment();
-    for (int offset = 0; offset < segment.endOffset; offset = segment.getNextOffset(offset)) {
+    int endOffset = segment.indexed ? segment.endOffset : 0;
+    // The CPU overlaps the cache misses of this short loop.
+    for (int offset = 0; offset < endOffset; offset = segment.getNextOffset(offset)) {
+      int hash = segment.getHash(offset);
+      prefetchedSum += index.prefetchSlot(hash) + sketch.prefetchWord(hash);
+    }
+    for (int offset = 0; offset < endOffset; offset = segment.getNextOffset(offset)) {
       int hash = segment.getHash(offset);
       long address = createAddress(segment, offset);
       if (!index.containsAddress(hash, address)) {

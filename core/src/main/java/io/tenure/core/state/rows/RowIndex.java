@@ -9,7 +9,7 @@ import java.util.Arrays;
 final class RowIndex {
   /** Tells the keys of one hash apart. */
   interface KeyMatcher {
-    boolean hasKey(long address, int tableId, byte[] key);
+    boolean hasKey(long address, long tableId, byte[] key);
   }
 
   static final int ADDRESS_BITS = 40;
@@ -47,7 +47,7 @@ final class RowIndex {
   }
 
   /** Returns the address of the key's row, or {@link #NO_ADDRESS}. */
-  long findAddress(int hash, int tableId, byte[] key) {
+  long findAddress(int hash, long tableId, byte[] key) {
     long[] slots = shards[getShardIndex(hash)];
     int mask = slots.length - 1;
     for (int i = hash & TAG_MASK & mask; slots[i] != 0; i = (i + 1) & mask) {

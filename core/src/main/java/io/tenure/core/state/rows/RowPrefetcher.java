@@ -29,13 +29,17 @@ public final class RowPrefetcher {
     for (LogRecord record : records) {
       sum += loadRange(record.getBytes(), 0, record.getBytes().length);
     }
+    if (!rows.isIndexing()) {
+      loadedSum = sum;
+      return;
+    }
     int[] hashes = new int[records.length];
     int hashCount = 0;
     for (LogRecord record : records) {
       EffectReader effect = RecordBody.openEffects(record);
       if (effect.readNext() && Row.isKeyEffect(effect.getKind())) {
         hashes[hashCount++] =
-            rows.computeHash(effect.getArray(), effect.getKeyOffset(), effect.getKeyLength());
+            RowTable.computeHash(rows.cache, rows.keyspace.partition(), effect.getArray(), effect.getKeyOffset(), effect.getKeyLength());
       }
     }
     RowCache cache = rows.cache;

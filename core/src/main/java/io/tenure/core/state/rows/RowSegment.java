@@ -14,7 +14,7 @@ final class RowSegment {
   enum State {
     /** The rows are not in the store yet, and may be overwritten in place. */
     DIRTY,
-    /** The store's writer reads the rows, so only their use counts may change. */
+    /** The store's writer reads the rows, so only their use counts and table ids may change. */
     WRITING,
     /** The rows may be evicted. */
     CLEAN
@@ -34,7 +34,6 @@ final class RowSegment {
 
   // The offsets of the header's fields.
   private static final int TABLE_ID = 0;
-  private static final int HASH = 4;
   private static final int CHANGE_INDEX = 8;
   private static final int LEASE_ID = 16;
   private static final int DEADLINE = 24;
@@ -42,9 +41,10 @@ final class RowSegment {
   private static final int ALLOCATED_BYTES = 40;
   private static final int VALUE_LENGTH = 44;
   private static final int KEY_LENGTH = 48;
-  private static final int USE_COUNT = 52;
-  private static final int SUPERSEDED = 53;
-  private static final int HEADER_BYTES = 54;
+  private static final int HASH = 52;
+  private static final int USE_COUNT = 56;
+  private static final int SUPERSEDED = 57;
+  private static final int HEADER_BYTES = 58;
 
   private static final VarHandle INT_VIEW =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
@@ -60,6 +60,9 @@ final class RowSegment {
   State state;
   byte[] array;
   int endOffset;
+
+  /** False while the {@link RowIndex} has had none of the rows. */
+  boolean indexed = true;
 
   /** The size with which this segment joined its eviction queue. */
   int queuedBytes;
@@ -105,9 +108,9 @@ final class RowSegment {
   }
 
   /** Appends a row with a use count of 0, and returns its offset. */
-  int appendRow(int tableId, int hash, byte[] key, Row row, long storedDeadlineMicros) {
+  int appendRow(long tableId, int hash, byte[] key, Row row, long storedDeadlineMicros) {
     int offset = allocateRow(computeRowBytes(key.length, row.valueLength()));
-    setInt(offset + TABLE_ID, tableId);
+    setTableId(offset, tableId);
     setInt(offset + HASH, hash);
     setLong(offset + STORED_DEADLINE, storedDeadlineMicros);
     setInt(offset + ALLOCATED_BYTES, endOffset - offset);
@@ -163,9 +166,23 @@ final class RowSegment {
     return createRow(offset, array, getValueOffset(offset));
   }
 
-  boolean hasKey(int offset, int tableId, byte[] key) {
-    return getInt(offset + TABLE_ID) == tableId
+  boolean hasKey(int offset, long tableId, byte[] key) {
+    return getLong(offset + TABLE_ID) == tableId
         && Arrays.equals(array, offset + HEADER_BYTES, getValueOffset(offset), key, 0, key.length);
+  }
+
+  boolean hasSameKey(int offset, RowSegment other, int otherOffset) {
+    return Arrays.equals(
+        array,
+        offset + HEADER_BYTES,
+        getValueOffset(offset),
+        other.array,
+        otherOffset + HEADER_BYTES,
+        other.getValueOffset(otherOffset));
+  }
+
+  void setTableId(int offset, long tableId) {
+    setLong(offset + TABLE_ID, tableId);
   }
 
   byte[] copyKey(int offset) {

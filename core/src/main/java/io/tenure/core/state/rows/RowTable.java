@@ -13,20 +13,40 @@ import org.jspecify.annotations.Nullable;
 /**
  * The cached keys of one keyspace. The store holds the committed row of every key that has none
  * here. A loaded key that is not pinned stays loaded until the next {@link RowCache#evictRows}.
+ *
+ * <p>A table that does not serve only appends its changed rows, and the writer selects the last row
+ * of each key. The first read indexes those that the store may lack. See journal/secondary-apply.md.
  */
 public final class RowTable {
-  private static final int TABLE_ID_MULTIPLIER = 0x9E3779B9;
+  private static final int PARTITION_MULTIPLIER = 0x9E3779B9;
+
+  /**
+   * A table stays indexed if one in this many of its changes has a TTL. The writer would otherwise
+   * read each replaced row from the store, to find its deadline.
+   */
+  private static final int MAX_CHANGES_PER_DEADLINE = 8;
 
   final Keyspace keyspace;
   final RowCache cache;
 
   private final StateStore store;
-  private final int id;
   private final EntryMap<PinnedKey> pinnedKeys;
   private final DirtyRows dirtyRows;
 
-  /** False on a secondary, whose written rows therefore displace no others. */
+  /** A cached row belongs to this table only while it has this id. */
+  private long id;
+
+  private boolean serving = true;
+
+  /** Whether the index has every row that the store may lack. */
+  private boolean indexing = true;
+
+  /** If false, the written rows displace no others. */
   private boolean readSinceWriteBack;
+
+  // Since the last write-back.
+  private int changeCount;
+  private int deadlineCount;
 
   public RowTable(Keyspace keyspace, RowCache cache, StateStore store) {
     this.store = store;
@@ -34,7 +54,15 @@ public final class RowTable {
     this.cache = cache;
     this.id = cache.allocateTableId();
     this.pinnedKeys = new EntryMap<>(cache.hashSeed);
-    this.dirtyRows = new DirtyRows(keyspace, cache, store);
+    this.dirtyRows = new DirtyRows(keyspace, cache, store, this::abandonCachedRows);
+  }
+
+  /** Sets whether reads are expected. It affects only the speed. */
+  public void setServing(boolean newServing) {
+    serving = newServing;
+    if (!serving && dirtyRows.isEmpty()) {
+      updateIndexing();
+    }
   }
 
   /** Returns the committed row of a loaded key. Later changes do not affect the result. */
@@ -79,6 +107,12 @@ public final class RowTable {
 
   public void commitRow(Key key, Row row) {
     int hash = computeHash(key);
+    changeCount++;
+    deadlineCount += row.deadlineMicros() == 0 ? 0 : 1;
+    if (!indexing && !serving) {
+      dirtyRows.appendUnindexedRow(hash, key.bytes, row);
+      return;
+    }
     PinnedKey pinned = findPinnedKey(key, hash);
     long address = writeDirtyRow(key, hash, row, pinned == null ? null : pinned.committed);
     if (pinned == null) {
@@ -103,6 +137,46 @@ public final class RowTable {
   public void drainChanges(StoreBatch batch, boolean hasDeadlines) {
     dirtyRows.drainRows(batch, readSinceWriteBack, hasDeadlines);
     readSinceWriteBack = false;
+    updateIndexing();
+    changeCount = 0;
+    deadlineCount = 0;
+  }
+
+  boolean isIndexing() {
+    return indexing;
+  }
+
+  /** Indexing may end only while no row is dirty. */
+  private void updateIndexing() {
+    if (serving
+        || pinnedKeys.getSize() > 0
+        || deadlineCount > changeCount / MAX_CHANGES_PER_DEADLINE) {
+      startIndexing();
+    } else {
+      indexing = false;
+    }
+  }
+
+  private void startIndexing() {
+    indexing = true;
+    dirtyRows.indexRows(this::indexRow);
+  }
+
+  private void indexRow(RowSegment segment, int offset) {
+    int hash = segment.getHash(offset);
+    long address = RowCache.createAddress(segment, offset);
+    long previousAddress = cache.index.findAddress(hash, id, segment.copyKey(offset));
+    segment.setTableId(offset, id);
+    if (previousAddress == NO_ADDRESS) {
+      cache.index.addAddress(hash, address);
+    } else {
+      replaceRow(hash, previousAddress, address);
+    }
+  }
+
+  /** The store now has newer rows than the index, and all rows that the index has are written. */
+  private void abandonCachedRows() {
+    id = cache.allocateTableId();
   }
 
   /**
@@ -198,12 +272,14 @@ public final class RowTable {
     releaseKey(pinned);
   }
 
-  int computeHash(byte[] array, int keyOffset, int keyLength) {
-    return pinnedKeys.computeHash(array, keyOffset, keyLength) + id * TABLE_ID_MULTIPLIER;
+  static int computeHash(
+      RowCache cache, int partition, byte[] array, int keyOffset, int keyLength) {
+    return EntryMap.computeSeededHash(cache.hashSeed, array, keyOffset, keyLength)
+        + partition * PARTITION_MULTIPLIER;
   }
 
   private int computeHash(Key key) {
-    return computeHash(key.bytes, 0, key.bytes.length);
+    return computeHash(cache, keyspace.partition(), key.bytes, 0, key.bytes.length);
   }
 
   /** Returns the address of the row. A change of a cached key counts as a use. */
@@ -211,9 +287,10 @@ public final class RowTable {
     long previousAddress = cache.index.findAddress(hash, id, key.bytes);
     if (previousAddress == NO_ADDRESS) {
       long address =
-          appendDirtyRow(
-              key,
+          dirtyRows.appendRow(
+              id,
               hash,
+              key.bytes,
               row,
               pinnedRow == null ? RowSegment.UNKNOWN_DEADLINE : pinnedRow.deadlineMicros());
       cache.index.addAddress(hash, address);
@@ -230,20 +307,23 @@ public final class RowTable {
         previous.state == RowSegment.State.DIRTY
             ? previous.getStoredDeadlineMicros(previousOffset)
             : previous.getDeadlineMicros(previousOffset);
-    long address = appendDirtyRow(key, hash, row, storedDeadlineMicros);
+    long address = dirtyRows.appendRow(id, hash, key.bytes, row, storedDeadlineMicros);
+    replaceRow(hash, previousAddress, address);
+    dirtyRows.releaseLargeValue(previous);
+    return address;
+  }
+
+  private void replaceRow(int hash, long previousAddress, long address) {
+    RowSegment previous = cache.getSegment(previousAddress);
+    int previousOffset = RowCache.getOffset(previousAddress);
     cache
         .getSegment(address)
         .addUses(RowCache.getOffset(address), previous.getUseCount(previousOffset));
     cache.index.replaceAddress(hash, previousAddress, address);
-    dirtyRows.discardRow(previous, previousOffset);
-    return address;
-  }
-
-  private long appendDirtyRow(Key key, int hash, Row row, long storedDeadlineMicros) {
-    RowSegment segment =
-        dirtyRows.getSegment(RowSegment.computeRowBytes(key.bytes.length, row.valueLength()));
-    return RowCache.createAddress(
-        segment, segment.appendRow(id, hash, key.bytes, row, storedDeadlineMicros));
+    // The writer still needs the rows of its batch.
+    if (previous.state != RowSegment.State.WRITING) {
+      previous.markSuperseded(previousOffset);
+    }
   }
 
   /** During a load the value stays, by which {@link #completeLoad} recognizes a newer row. */
@@ -254,7 +334,11 @@ public final class RowTable {
     cache.addPinnedValueBytes(pinned.getValueBytes() - previousBytes);
   }
 
+  /** Every use of the index starts here. */
   private @Nullable PinnedKey findPinnedKey(Key key, int hash) {
+    if (!indexing) {
+      startIndexing();
+    }
     PinnedKey pinned = pinnedKeys.findFirst(hash);
     while (pinned != null && (pinned.hash != hash || !pinned.key.equals(key))) {
       pinned = pinned.next;
