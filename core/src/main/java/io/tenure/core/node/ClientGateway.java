@@ -146,6 +146,7 @@ final class ClientGateway implements Acceptor.Service {
         requestCounts[request.partition()]++;
         traffic.countRequest(request.partition(), request.operation(), call.owner.trafficSubject);
       }
+      replicas.getStates().announceOperation(request.partition(), request.operation());
       call.owner.admitCall(call);
     } else {
       call.owner.sendResponse(request, refusal);

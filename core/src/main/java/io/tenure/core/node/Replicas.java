@@ -24,6 +24,7 @@ import io.tenure.core.replication.Secondary;
 import io.tenure.core.state.ClientCall;
 import io.tenure.core.state.PartitionState;
 import io.tenure.core.store.HistoryBounds;
+import io.tenure.core.state.StateService;
 import io.tenure.core.store.LogStore;
 import io.tenure.protocol.Role;
 import io.tenure.protocol.feed.FeedNotice;
@@ -365,6 +366,10 @@ public final class Replicas implements CommittedLogs {
   @Override
   public ClusterMap getMap() {
     return map;
+  }
+
+  StateService getStates() {
+    return logs.getStates();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.tenure.core.state;
 
+import io.tenure.protocol.request.Operation;
 import java.util.List;
 
 /**
@@ -15,6 +16,9 @@ public interface StateService {
    * LogPosition.ORIGIN}, if none is stored.
    */
   PartitionState getPartitionState(int partition);
+
+  /** Announces a call that is about to be evaluated. It affects only the speed. */
+  void announceOperation(int partition, Operation operation);
 
   /** Sets how primaries check the grants of other partitions. Called before any replica serves. */
   void setGrantChecker(GrantChecker checker);

@@ -24,7 +24,7 @@ public final class StateResources {
   public final EventLoop loop;
   public final Counters counters;
   public final RowCache cache;
-  public final RowPrefetcher prefetcher = new RowPrefetcher();
+  public final RowPrefetcher prefetcher;
   final StateStore store;
   final RowLoader loader;
   public final StoreWriter writer;
@@ -59,6 +59,7 @@ public final class StateResources {
     loop = context.loop();
     counters = context.counters();
     cache = new RowCache(context.settings().rowCacheBytes, context.loop().getRandom().nextLong());
+    prefetcher = new RowPrefetcher(cache);
     rowTasks = new TaskTracker(context.workers());
     rangeReads = new TaskTracker(context.workers());
     loader = new RowLoader(context, rowTasks, store, cache);

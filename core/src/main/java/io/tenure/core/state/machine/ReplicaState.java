@@ -96,7 +96,7 @@ final class ReplicaState implements PartitionState {
 
   @Override
   public void prefetchRows(LogRecord[] records) {
-    resources.prefetcher.prefetchRows(committed.rows, records);
+    resources.prefetcher.prefetchRecords(committed.rows, records);
   }
 
   @Override
@@ -109,6 +109,7 @@ final class ReplicaState implements PartitionState {
 
   @Override
   public void handleCall(ClientCall call) {
+    resources.prefetcher.prefetchPendingRows();
     Objects.requireNonNull(primary, "call to a replica that is not serving").handleCall(call);
     resources.cache.evictRows();
   }

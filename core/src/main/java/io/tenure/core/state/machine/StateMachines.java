@@ -10,6 +10,7 @@ import io.tenure.core.state.format.ChecksummedStateStore;
 import io.tenure.core.state.format.Keyspace;
 import io.tenure.core.state.leases.LeaseTable;
 import io.tenure.core.store.DataDamagedException;
+import io.tenure.protocol.request.Operation;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
 import io.tenure.runtime.MalformedDataException;
@@ -83,6 +84,11 @@ public final class StateMachines implements StateService {
         _ ->
             new ReplicaState(
                 resources, new CommittedState(resources, new Keyspace(partition, (byte) 0))));
+  }
+
+  @Override
+  public void announceOperation(int partition, Operation operation) {
+    resources.prefetcher.addOperation(partition, operation);
   }
 
   @Override
