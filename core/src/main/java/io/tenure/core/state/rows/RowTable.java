@@ -275,7 +275,7 @@ public final class RowTable {
   static int computeHash(
       RowCache cache, int partition, byte[] array, int keyOffset, int keyLength) {
     return EntryMap.computeSeededHash(cache.hashSeed, array, keyOffset, keyLength)
-        + partition * PARTITION_MULTIPLIER;
+        + (partition + 1) * PARTITION_MULTIPLIER;
   }
 
   private int computeHash(Key key) {

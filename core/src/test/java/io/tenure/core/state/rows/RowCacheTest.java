@@ -200,6 +200,91 @@ class RowCacheTest {
     assertThat(cache.getUsedBytes()).isBetween(0L, (long) capacityBytes);
   }
 
+  @Test
+  void tableThatDoesNotServeIndexesNoRowAndWritesLastRowOfEachKey() {
+    table.setServing(false);
+    Map<Key, Row> expectedRows = new HashMap<>();
+    for (int i = 0; i < 300; i++) {
+      // Small and large values alternate, so the order of the segments is not that of the changes.
+      int valueBytes = i % 3 == 0 ? 5000 : i % 5 - 1;
+      expectedRows.put(createKey(i % 7), commitValue(table, createKey(i % 7), valueBytes));
+    }
+    writeBatch(drainChanges(table));
+
+    assertThat(cache.index.getRowCount()).isZero();
+    expectedRows.forEach((key, expected) -> assertSameRow(readRow(table, key), expected));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void promotedTableReadsLatestRowWithoutWaitingForWriter(int writtenBatchCount) {
+    commitValue(table, createKey(0), 10);
+    commitValue(table, createKey(1), 10);
+    writeBatch(drainChanges(table));
+    table.setServing(false);
+    Row first = commitValue(table, createKey(0), 10);
+    commitValue(table, createKey(1), 10);
+    StoreBatch firstBatch = drainChanges(table);
+    Row second = commitValue(table, createKey(1), 10);
+    StoreBatch secondBatch = drainChanges(table);
+    Row dirty = commitValue(table, createKey(2), 10);
+    List.of(firstBatch, secondBatch).subList(0, writtenBatchCount).forEach(this::writeBatch);
+
+    table.setServing(true);
+    assertThat(countCachedRows(table, 3)).isEqualTo(3 - writtenBatchCount);
+    assertSameRow(readRow(table, createKey(0)), first);
+    assertSameRow(readRow(table, createKey(1)), second);
+    assertSameRow(readRow(table, createKey(2)), dirty);
+  }
+
+  @Test
+  void tableWithFrequentTtlsStaysIndexed() {
+    table.setServing(false);
+    table.commitRow(createKey(0), new Row(new byte[0], 0, 0, 1, LeaseIds.NONE, 1000));
+    writeBatch(drainChanges(table));
+    assertThat(table.isIndexing()).isTrue();
+
+    commitValue(table, createKey(1), 10);
+    writeBatch(drainChanges(table));
+    assertThat(table.isIndexing()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1024, 20_000, 2_000_000})
+  void matchesMapWhileTablesStartAndStopServing(int capacityBytes) {
+    SplittableRandom random = new SplittableRandom(capacityBytes);
+    cache = new RowCache(capacityBytes, random.nextLong());
+    List<RowTable> tables = List.of(createTable(0), createTable(1), createTable(2));
+    boolean[] serving = {true, true, true};
+    Map<List<Object>, Row> expectedRows = new HashMap<>();
+    ArrayDeque<StoreBatch> batches = new ArrayDeque<>();
+    for (int step = 0; step < 100_000; step++) {
+      int tableIndex = random.nextInt(tables.size());
+      RowTable rows = tables.get(tableIndex);
+      Key key = createKey(random.nextInt(1 << random.nextInt(8)));
+      int choice = random.nextInt(100);
+      if (choice < 40) {
+        int valueBytes = random.nextInt(1 << random.nextInt(14)) - 1;
+        expectedRows.put(List.of(rows, key), commitValue(rows, key, valueBytes));
+      } else if (choice < 45) {
+        batches.add(drainChanges(rows));
+      } else if (choice < 51 && !batches.isEmpty()) {
+        writeBatch(batches.remove());
+      } else if (choice == 51) {
+        serving[tableIndex] = !serving[tableIndex];
+        rows.setServing(serving[tableIndex]);
+      } else if (serving[tableIndex]) {
+        assertSameRow(
+            readRow(rows, key), expectedRows.getOrDefault(List.of(rows, key), Row.createAbsent(0)));
+      }
+      cache.evictRows();
+    }
+    tables.forEach(rows -> batches.add(drainChanges(rows)));
+    batches.forEach(this::writeBatch);
+    cache.evictRows();
+    assertThat(cache.getUsedBytes()).isBetween(0L, (long) capacityBytes);
+  }
+
   private RowTable createTable(int partition) {
     return new RowTable(new Keyspace(partition, (byte) 0), cache, store);
   }
