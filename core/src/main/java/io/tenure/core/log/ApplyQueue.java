@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
  * objects enter the CPU's cache once. No call waits for those records. See
  * journal/secondary-apply.md.
  *
- * <p>The journal's syncs start the steps, so a node with traffic never wakes up for them.
+ * <p>The journal's syncs and the node's ticks start the steps, so no node wakes up for them.
  */
 final class ApplyQueue {
   /** A log's records are due this long after the first of them has committed. */
@@ -25,7 +25,6 @@ final class ApplyQueue {
   private final Runnable stepTask = this::runStep;
   private long newRecordCount;
   private boolean stepScheduled;
-  private boolean timerScheduled;
 
   ApplyQueue(EventLoop loop) {
     this.loop = loop;
@@ -34,7 +33,6 @@ final class ApplyQueue {
   /** Adds a log that is not in this queue. */
   void addLog(ReplicaLog log) {
     entries.add(new Entry(log, loop.getNanos() + DELAY_NANOS));
-    scheduleTimer();
   }
 
   void countDeferredRecords(long recordCount) {
@@ -59,29 +57,10 @@ final class ApplyQueue {
     stepScheduled = hasDueLog(nowNanos);
     if (stepScheduled) {
       loop.execute(stepTask);
-    } else {
-      scheduleTimer();
     }
   }
 
   private boolean hasDueLog(long nowNanos) {
     return !entries.isEmpty() && entries.element().dueNanos() <= nowNanos;
-  }
-
-  /** The timer takes over when the syncs end. */
-  private void scheduleTimer() {
-    if (timerScheduled || entries.isEmpty()) {
-      return;
-    }
-    timerScheduled = true;
-    loop.schedule(
-        DELAY_NANOS,
-        () -> {
-          timerScheduled = false;
-          checkDueLogs(loop.getNanos());
-          if (!stepScheduled) {
-            scheduleTimer();
-          }
-        });
   }
 }

@@ -94,6 +94,11 @@ public final class ReplicaLogs {
     return Math.max(averageSyncNanos, elapsedNanos);
   }
 
+  /** Applies the records that secondaries have deferred, if no sync has. */
+  public void handleTick(long nowNanos) {
+    applyQueue.checkDueLogs(nowNanos);
+  }
+
   long getNanos() {
     return node.loop().getNanos();
   }

@@ -145,6 +145,7 @@ public final class Node {
     long nowNanos = context.loop().getNanos();
     getServices().replicas.handleTick(nowNanos);
     getServices().gateway.handleTick(nowNanos);
+    logs.handleTick(nowNanos);
     checkpointer.handleTick(nowNanos);
     Runnable stopCallback = onStopped;
     if (stopCallback != null && getServices().replicas.canStop()) {

@@ -36,11 +36,11 @@ class ApplyQueueTest {
   void appliesDeferredRecordsAfterSyncsEnd() {
     ReplicaLog log = createSecondaryLog(0);
     commitRecord(log, LogRecord.Kind.EFFECTS, 10);
-    simulation.runFor(DELAY.dividedBy(2));
+    runTick(DELAY.dividedBy(2));
     commitRecord(log, LogRecord.Kind.EFFECTS, 10);
     assertThat(log.getAppliedIndex()).isZero();
 
-    simulation.runFor(DELAY);
+    runTick(DELAY.dividedBy(2));
     assertThat(log.getAppliedIndex()).isEqualTo(2);
   }
 
@@ -81,10 +81,10 @@ class ApplyQueueTest {
       commitRecord(log, LogRecord.Kind.EFFECTS, 10);
       simulation.runFor(DELAY.dividedBy(2000));
     }
-    simulation.runUntil(() -> countAppliedRecords() > 0, DELAY);
-    process.pause();
+    runTick(DELAY.dividedBy(2));
+    assertThat(countAppliedRecords()).isBetween(1L, 200L);
     simulation.runFor(DELAY.multipliedBy(5));
-    process.resume();
+    logs.handleTick(process.getEventLoop().getNanos());
 
     while (countAppliedRecords() < secondaryLogs.size()) {
       long previousCount = countAppliedRecords();
@@ -92,6 +92,12 @@ class ApplyQueueTest {
       assertThat(countAppliedRecords() - previousCount)
           .isLessThanOrEqualTo(2L * ApplyQueue.MIN_STEP_RECORDS);
     }
+  }
+
+  private void runTick(Duration delay) {
+    simulation.runFor(delay);
+    logs.handleTick(process.getEventLoop().getNanos());
+    simulation.runFor(Duration.ofMillis(1));
   }
 
   private long countAppliedRecords() {
