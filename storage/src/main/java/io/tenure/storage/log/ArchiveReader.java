@@ -232,8 +232,9 @@ final class ArchiveReader implements Closeable {
       openFilesById.put(fileId, openFile);
     }
     storedBuffer = ensureCapacity(storedBuffer, length);
-    return LogDirectory.readBytes(
-        openFile.file, openFile.name, ArchiveBlock.toOffset(location), storedBuffer, length);
+    LogDirectory.readRange(
+        openFile.file, openFile.name, ArchiveBlock.toOffset(location), storedBuffer, 0, length);
+    return storedBuffer;
   }
 
   private static byte[] ensureCapacity(byte[] buffer, int length) {

@@ -3,7 +3,6 @@ package io.tenure.storage.log;
 import io.tenure.core.NodeContext;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.Worker;
-import io.tenure.runtime.YieldPoints;
 import io.tenure.storage.FileHeader;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -61,7 +60,7 @@ final class Archiver {
   private long scrubBudgetBytes;
 
   /** Used on the worker. */
-  private byte[] segmentBuffer = new byte[0];
+  private final SegmentContent segmentContent = new SegmentContent();
 
   /** One partition's records in the segment that is being archived. */
   private record SegmentPart(
@@ -178,35 +177,18 @@ final class Archiver {
 
   private List<RecordRun> readSegment(JournalSegment segment, List<SegmentPart> parts)
       throws IOException {
-    if (segmentBuffer.length < segment.getUsedBytes()
-        || segmentBuffer.length > 2L * segment.fileBytes) {
-      segmentBuffer = new byte[Math.max(segment.getUsedBytes(), segment.fileBytes)];
-    }
-    LogDirectory.readBytes(
-        segment.file,
-        segment.name,
-        segment.getFirstOffset(),
-        segmentBuffer,
-        segment.getUsedBytes());
-    List<RecordRun> runs = new ArrayList<>();
-    for (SegmentPart part : parts) {
-      YieldPoints.yieldIfDue();
-      int[] offsets = new int[part.records.getCount()];
-      for (int index = 0; index < offsets.length; index++) {
-        offsets[index] =
-            part.records.verifyRecord(index, segment, segmentBuffer, segment.startPosition);
-      }
-      runs.add(
-          new RecordRun(
-              part.partition,
-              part.resetCount,
-              part.chainLocation,
-              part.nowMicros,
-              offsets.length,
-              index ->
-                  new ByteReader(segmentBuffer, offsets[index], part.records.getLength(index))));
-    }
-    return runs;
+    segmentContent.readSegment(segment, parts.stream().map(SegmentPart::records).toList());
+    return parts.stream()
+        .map(
+            part ->
+                new RecordRun(
+                    part.partition,
+                    part.resetCount,
+                    part.chainLocation,
+                    part.nowMicros,
+                    part.records.getCount(),
+                    index -> segmentContent.openRecord(part.records, index)))
+        .toList();
   }
 
   private void releaseSegment(JournalSegment segment) {

@@ -82,20 +82,17 @@ record LogDirectory(Directory directory, UUID clusterId) {
     writer.writeRaw(ZEROS, 0, byteCount);
   }
 
-  /**
-   * Fills the first {@code length} bytes of {@code target} with synced data, and returns {@code
-   * target}.
-   */
-  static byte[] readBytes(DiskFile file, String name, long offset, byte[] target, int length)
+  /** Fills {@code length} bytes of {@code target}, from {@code targetOffset}, with synced data. */
+  static void readRange(
+      DiskFile file, String name, long offset, byte[] target, int targetOffset, int length)
       throws IOException {
     try {
       for (int start = 0; start < length; start += MAX_TRANSFER_BYTES) {
         YieldPoints.yieldIfDue();
         file.read(
             offset + start,
-            ByteBuffer.wrap(target, start, Math.min(MAX_TRANSFER_BYTES, length - start)));
+            ByteBuffer.wrap(target, targetOffset + start, Math.min(MAX_TRANSFER_BYTES, length - start)));
       }
-      return target;
     } catch (EOFException failure) {
       throw new DataDamagedException(
           "file %s ends before offset %d".formatted(name, offset + length), failure);
@@ -103,7 +100,9 @@ record LogDirectory(Directory directory, UUID clusterId) {
   }
 
   static byte[] readBytes(DiskFile file, String name, long offset, int length) throws IOException {
-    return readBytes(file, name, offset, new byte[length], length);
+    byte[] target = new byte[length];
+    readRange(file, name, offset, target, 0, length);
+    return target;
   }
 
   /**

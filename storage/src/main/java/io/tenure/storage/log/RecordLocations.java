@@ -131,7 +131,7 @@ final class RecordLocations {
     return offset;
   }
 
-  private long getEndPosition(int index) {
+  long getEndPosition(int index) {
     return getPosition(index) + getLength(index);
   }
 }
