@@ -11,6 +11,12 @@ public interface FileCache {
    */
   boolean tryRead(long offset, byte[] target);
 
+  /**
+   * Starts to load a range. A read of the range then needs no read-ahead, whose
+   * requests of several MiB would delay the journal's syncs.
+   */
+  void loadRange(long offset, long length);
+
   /** Drops the synced pages of a range. */
   void evictRange(long offset, long length);
 

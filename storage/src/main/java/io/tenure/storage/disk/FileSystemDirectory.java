@@ -26,7 +26,7 @@ import java.util.concurrent.locks.LockSupport;
  * directory's files must never be interrupted.
  */
 public final class FileSystemDirectory implements Directory {
-  private static final long DELETION_STEP_BYTES = 2 << 20;
+  public static final long DELETION_STEP_BYTES = 2 << 20;
 
   private final Path path;
   private final FileStore fileStore;

@@ -14,6 +14,7 @@ import java.util.Objects;
  */
 public final class LinuxFileCache implements FileCache {
   private static final int FADV_RANDOM = 1;
+  private static final int FADV_WILLNEED = 3;
   private static final int FADV_DONTNEED = 4;
 
   private static final int IOVEC_BYTES = 2 * Long.BYTES;
@@ -29,6 +30,7 @@ public final class LinuxFileCache implements FileCache {
   public LinuxFileCache(Path path) {
     descriptor = NativeCalls.openFile(path);
     NativeCalls.adviseRange(descriptor, 0, 0, FADV_RANDOM);
+    NativeCalls.disableAccessTimes(descriptor);
   }
 
   @Override
@@ -42,6 +44,11 @@ public final class LinuxFileCache implements FileCache {
     }
     MemorySegment.copy(buffer, JAVA_BYTE, IOVEC_BYTES, target, 0, target.length);
     return true;
+  }
+
+  @Override
+  public void loadRange(long offset, long length) {
+    NativeCalls.adviseRange(descriptor, offset, length, FADV_WILLNEED);
   }
 
   @Override

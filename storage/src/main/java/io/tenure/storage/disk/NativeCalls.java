@@ -18,6 +18,8 @@ import java.util.Arrays;
 @SuppressWarnings("restricted")
 public final class NativeCalls {
   private static final int O_RDONLY_CLOEXEC = 0x80000;
+  private static final int O_NOATIME = 0x40000;
+  private static final int F_SETFL = 4;
   private static final int RWF_NOWAIT = 8;
   private static final int LC_MESSAGES = 5;
 
@@ -25,6 +27,8 @@ public final class NativeCalls {
   private static final MethodHandle FREE = linkHandle("free", FunctionDescriptor.ofVoid(ADDRESS));
   private static final MethodHandle OPEN = linkFunction("open", JAVA_INT, ADDRESS, JAVA_INT);
   private static final MethodHandle CLOSE = linkFunction("close", JAVA_INT, JAVA_INT);
+  private static final MethodHandle FCNTL =
+      linkFunction("fcntl", JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT);
   private static final MethodHandle ON_EXIT = linkFunction("on_exit", JAVA_INT, ADDRESS, ADDRESS);
   private static final MethodHandle SETLOCALE =
       linkFunction("setlocale", JAVA_LONG, JAVA_INT, ADDRESS);
@@ -100,6 +104,15 @@ public final class NativeCalls {
       int _ = (int) CLOSE.invokeExact(descriptor);
     } catch (Throwable failure) {
       throw new LinkageError("cannot call close", failure);
+    }
+  }
+
+  /** Spares each read the check of the access time. It has no effect on another user's file. */
+  static void disableAccessTimes(int descriptor) {
+    try {
+      int _ = (int) FCNTL.invokeExact(descriptor, F_SETFL, O_NOATIME);
+    } catch (Throwable failure) {
+      throw new LinkageError("cannot call fcntl", failure);
     }
   }
 

@@ -8,6 +8,7 @@ import io.tenure.storage.DiskErrors;
 import io.tenure.storage.FileHeader;
 import io.tenure.storage.disk.DescriptorPath;
 import io.tenure.storage.disk.FileOperations;
+import io.tenure.storage.disk.FileStatus;
 import io.tenure.storage.disk.FileSystemDirectory;
 import io.tenure.storage.disk.NativeCalls;
 import java.io.IOException;
@@ -38,6 +39,7 @@ import org.rocksdb.RateLimiter;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileManager;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 import org.rocksdb.util.Environment;
@@ -69,6 +71,12 @@ final class RocksStateStore implements StateStore {
   private static final long PACED_BYTES_PER_SECOND = 16 << 20;
   private static final long REFILL_PERIOD_MICROS = 5_000;
   private static final int BYTES_PER_SYNC = 256 << 10;
+
+  private static final int COMPACTION_READ_BYTES = 512 << 10;
+  private static final long DELETION_BYTES_PER_SECOND = 256 << 20;
+
+  /** A compaction can replace every table. Beyond this, deletions are not paced. */
+  private static final double MAX_DELETED_BYTES_PER_LIVE_BYTE = 4;
 
   /** A compaction of level 0 rewrites the whole next level, so it waits for this many files. */
   private static final int LEVEL_0_FILE_COUNT = 6;
@@ -141,6 +149,10 @@ final class RocksStateStore implements StateStore {
           "state store %s: file %s is missing or damaged"
               .formatted(path, exists ? "CURRENT" : HEADER_FILE_NAME));
     }
+    boolean linked = false;
+    for (String name : names) {
+      linked |= FileStatus.isSymbolicLink(path.resolve(name));
+    }
     loadNativeLibrary(path);
     DescriptorPath databasePath = DescriptorPath.open(path);
     RateLimiter rateLimiter = new RateLimiter(UNLIMITED_BYTES_PER_SECOND, REFILL_PERIOD_MICROS);
@@ -155,6 +167,7 @@ final class RocksStateStore implements StateStore {
     }
     RocksStateStore store;
     try {
+      paceDeletions(options, linked);
       RocksDB database = RocksDB.open(options, databasePath.getName());
       store =
           new RocksStateStore(
@@ -231,6 +244,24 @@ final class RocksStateStore implements StateStore {
         .setMaxBytesForLevelBase(BASE_LEVEL_WRITE_BUFFERS * writeBufferBytes);
   }
 
+  /**
+   * Frees a table's blocks in steps, as {@link FileSystemDirectory#deleteUnusedFile} does. RocksDB
+   * does not truncate a file with another hard link, but would follow a symbolic link.
+   */
+  private static void paceDeletions(Options options, boolean linked)
+      throws RocksDBException {
+    // The options share its ownership.
+    try (SstFileManager tables =
+        new SstFileManager(
+            Env.getDefault(),
+            /* logger= */ null,
+            DELETION_BYTES_PER_SECOND,
+            MAX_DELETED_BYTES_PER_LIVE_BYTE,
+            linked ? 0 : FileSystemDirectory.DELETION_STEP_BYTES)) {
+      options.setSstFileManager(tables);
+    }
+  }
+
   private static Options createOptions(long memoryBytes) {
     long writeBufferBytes = computeWriteBufferBytes(memoryBytes);
     // The options share ownership of the cache and the filter.
@@ -267,6 +298,7 @@ final class RocksStateStore implements StateStore {
           .setMaxFileOpeningThreads(2)
           .setBytesPerSync(BYTES_PER_SYNC)
           .setWritableFileMaxBufferSize(BYTES_PER_SYNC)
+          .setCompactionReadaheadSize(COMPACTION_READ_BYTES)
           .setAllowFAllocate(false)
           .setMaxManifestFileSize(16 << 20)
           .setAvoidFlushDuringShutdown(true)

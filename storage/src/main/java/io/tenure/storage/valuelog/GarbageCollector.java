@@ -244,6 +244,7 @@ final class GarbageCollector {
         readBuffer = new byte[length + length / 4];
       }
       Segment segment = log.getSegment(first);
+      segment.cache.loadRange(offset, length);
       try {
         segment.readRange(offset, readBuffer, length);
       } catch (DataDamagedException _) {

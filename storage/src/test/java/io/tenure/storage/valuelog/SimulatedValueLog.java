@@ -180,6 +180,9 @@ final class SimulatedValueLog {
     }
 
     @Override
+    public void loadRange(long offset, long length) {}
+
+    @Override
     public void evictRange(long offset, long length) {
       evictedBytes += length;
     }
