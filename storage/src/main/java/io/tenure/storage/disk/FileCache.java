@@ -12,8 +12,8 @@ public interface FileCache {
   boolean tryRead(long offset, byte[] target);
 
   /**
-   * Starts to load a range. A read of the range then needs no read-ahead, whose
-   * requests of several MiB would delay the journal's syncs.
+   * Starts to load a range. A read of the range then needs no read-ahead, whose requests of several
+   * MiB would delay the journal's syncs.
    */
   void loadRange(long offset, long length);
 

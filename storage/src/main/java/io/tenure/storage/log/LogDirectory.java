@@ -91,7 +91,8 @@ record LogDirectory(Directory directory, UUID clusterId) {
         YieldPoints.yieldIfDue();
         file.read(
             offset + start,
-            ByteBuffer.wrap(target, targetOffset + start, Math.min(MAX_TRANSFER_BYTES, length - start)));
+            ByteBuffer.wrap(
+                target, targetOffset + start, Math.min(MAX_TRANSFER_BYTES, length - start)));
       }
     } catch (EOFException failure) {
       throw new DataDamagedException(

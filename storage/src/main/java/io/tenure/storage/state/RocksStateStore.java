@@ -248,8 +248,7 @@ final class RocksStateStore implements StateStore {
    * Frees a table's blocks in steps, as {@link FileSystemDirectory#deleteUnusedFile} does. RocksDB
    * does not truncate a file with another hard link, but would follow a symbolic link.
    */
-  private static void paceDeletions(Options options, boolean linked)
-      throws RocksDBException {
+  private static void paceDeletions(Options options, boolean linked) throws RocksDBException {
     // The options share its ownership.
     try (SstFileManager tables =
         new SstFileManager(

@@ -344,6 +344,46 @@ final class RocksStateStoreTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deletesCompactedTablesWithoutTruncatingLinkedCopies(boolean symbolic, @TempDir Path copy)
+      throws Exception {
+    try (RocksStateStore store = openStore(path)) {
+      for (int batchIndex = 0; batchIndex < 60; batchIndex++) {
+        writeNumberedBatch(store, batchIndex);
+      }
+      store.flush();
+    }
+    Path table = listTableFiles().getFirst();
+    long tableBytes = Files.size(table);
+    assertThat(tableBytes).isGreaterThan(FileSystemDirectory.DELETION_STEP_BYTES);
+    Path copiedTable = Files.move(table, copy.resolve("table"));
+    var _ =
+        symbolic
+            ? Files.createSymbolicLink(table, copiedTable)
+            : Files.createLink(table, copiedTable);
+
+    try (RocksStateStore store = RocksStateStore.open(path, CLUSTER_ID, 16 << 20, Long.MAX_VALUE)) {
+      store.writeBatch(batch -> batch.delete(createKey(1)));
+      store.flush();
+      store.getReclaimer().runStep();
+      long deadlineNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
+      while (listTableFiles().size() > 1) {
+        assertThat(System.nanoTime()).isLessThan(deadlineNanos);
+        LockSupport.parkNanos(1_000_000);
+      }
+    }
+    assertThat(table).doesNotExist();
+    assertThat(copiedTable).hasSize(tableBytes);
+  }
+
+  /** Includes the tables that await their deletion. */
+  private List<Path> listTableFiles() throws IOException {
+    try (Stream<Path> files = Files.list(path)) {
+      return files.filter(file -> file.getFileName().toString().contains(".sst")).toList();
+    }
+  }
+
   /** Writes batches until it is killed, and prints the index of each. */
   static final class WriterProcess {
     private WriterProcess() {}

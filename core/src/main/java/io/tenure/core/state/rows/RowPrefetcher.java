@@ -1,10 +1,10 @@
 package io.tenure.core.state.rows;
 
-import io.tenure.protocol.request.Mutation;
-import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.log.EffectReader;
 import io.tenure.protocol.log.LogRecord;
 import io.tenure.protocol.log.RecordBody;
+import io.tenure.protocol.request.Mutation;
+import io.tenure.protocol.request.Operation;
 
 /**
  * Loads into the CPU's cache what the next records and calls need. Handled one by one, each waits

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * here. A loaded key that is not pinned stays loaded until the next {@link RowCache#evictRows}.
  *
  * <p>A table that does not serve only appends its changed rows, and the writer selects the last row
- * of each key. The first read indexes those that the store may lack. See journal/secondary-apply.md.
+ * of each key. The first read indexes those that the store may lack. See
+ * journal/secondary-apply.md.
  */
 public final class RowTable {
   private static final int PARTITION_MULTIPLIER = 0x9E3779B9;
