@@ -16,11 +16,12 @@ import net.javacrumbs.shedlock.support.LockException;
  * end even if the caller stops waiting.
  *
  * <p>ShedLock cannot tell a task that its lock has expired, so a step succeeds only if the key
- * lasts for the whole period from the moment of success. The clock of a primary that was frozen
- * lags until its next commit (R11), so a TTL is only known to start after the previous write began.
- * A step therefore writes at least twice. The TTL includes an allowance for two writes, and the
- * write is repeated if the last two took longer. The first write can lag by more than the period,
- * so its TTL is at least the key's current one, and it never moves the deadline back.
+ * lasts for the whole period from the moment of success. At feature level 2, the clock of a primary
+ * that was frozen lags until its next commit (R11), so a TTL is only known to start after the
+ * previous write began. A step therefore writes at least twice. The TTL includes an allowance for
+ * two writes, and the write is repeated if the last two took longer. The first write can lag by
+ * more than the period, so its TTL is at least the key's current one, and it never moves the
+ * deadline back.
  */
 final class Acquisition {
   private static final long MIN_ALLOWANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);

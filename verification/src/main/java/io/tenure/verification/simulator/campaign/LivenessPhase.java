@@ -247,11 +247,15 @@ final class LivenessPhase {
   }
 
   /**
-   * Follows the runbook. The other members stop meanwhile, or R7 would promote the primary again.
+   * Follows the runbook. If the manager refuses, the primary restarts while the other members are
+   * stopped, or R7 would promote it again.
    */
   private void recoverFromDamagedPrimary(int partition) {
     cluster.getCoverage().increment("operator.damaged_primaries");
     terminateClients();
+    if (requestRecovery(partition)) {
+      return;
+    }
     SimulatedNode primary = cluster.getPrimary(partition);
     List<SimulatedNode> others =
         cluster.getConfig(partition).inSync().stream()
@@ -350,14 +354,17 @@ final class LivenessPhase {
     }
   }
 
-  private void requestRecovery(int partition) {
-    if (cluster.awaitResult(
-        cluster
-            .getOperator()
-            .recoverPartition(partition, true)
-            .handle((reply, failure) -> failure == null && reply.hasMapVersion()))) {
+  private boolean requestRecovery(int partition) {
+    boolean recovered =
+        cluster.awaitResult(
+            cluster
+                .getOperator()
+                .recoverPartition(partition, true)
+                .handle((reply, failure) -> failure == null && reply.hasMapVersion()));
+    if (recovered) {
       cluster.getCoverage().increment("operator.forced_recoveries");
     }
+    return recovered;
   }
 
   /**

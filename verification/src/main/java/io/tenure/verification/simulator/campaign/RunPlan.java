@@ -73,7 +73,7 @@ record RunPlan(
         finalizeDelay = upgradeChoices.drawMillis(0, 6_000).multipliedBy(timeScale);
       }
     }
-    cluster.nodeSettings.recordAges = upgradeChoices.drawBoolean(0.5);
+    cluster.nodeSettings.recordAges = upgradeChoices.drawBoolean(0.8);
     cluster.nodeSettings.sharePeerConnections = upgradeChoices.drawBoolean(0.8);
     return new RunPlan(
         cluster,

@@ -42,7 +42,16 @@ class FailoverTest {
 
   @Test
   void expiresLockOfDeadHolderOnTimeThroughThreeFailovers() {
-    SimulatedCluster cluster = SimulatedCluster.startCluster(1);
+    assertLockExpiresOnTimeThroughFailovers(SimulatedCluster.startCluster(1));
+  }
+
+  @Test
+  void expiresLockOnTimeThroughThreeFailoversOnTheSharedClock() {
+    assertLockExpiresOnTimeThroughFailovers(
+        SimulatedCluster.startCluster(1, spec -> spec.nodeSettings.recordAges = false));
+  }
+
+  private static void assertLockExpiresOnTimeThroughFailovers(SimulatedCluster cluster) {
     LeaseTimeline leases = LeaseTimeline.observeLeases(cluster);
     SimulatedClient holder = cluster.connectClient();
     Lock lock = acquireLock(cluster, holder.getApi(), "lock");

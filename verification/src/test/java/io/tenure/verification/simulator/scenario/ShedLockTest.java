@@ -41,6 +41,7 @@ class ShedLockTest {
   private static final Duration CALL_TIMEOUT = ofSeconds(2);
 
   private Duration readLease = new NodeSettings().readLease;
+  private boolean recordAges = true;
   private SimulatedCluster cluster;
   private TenureClient observer;
 
@@ -170,6 +171,16 @@ class ShedLockTest {
 
   @Test
   void keepsTheLockThroughFreezesWithinTheReadLease() {
+    assertLockIsKeptThroughShortFreezes();
+  }
+
+  @Test
+  void keepsTheLockThroughFreezesOnTheSharedClock() {
+    recordAges = false;
+    assertLockIsKeptThroughShortFreezes();
+  }
+
+  private void assertLockIsKeptThroughShortFreezes() {
     readLease = ofMillis(100);
     runScheduler(
         scheduler -> {
@@ -413,7 +424,13 @@ class ShedLockTest {
   }
 
   private void startCluster(long seed) {
-    cluster = SimulatedCluster.startCluster(seed, spec -> spec.nodeSettings.readLease = readLease);
+    cluster =
+        SimulatedCluster.startCluster(
+            seed,
+            spec -> {
+              spec.nodeSettings.readLease = readLease;
+              spec.nodeSettings.recordAges = recordAges;
+            });
     observer = cluster.connectClient().getApi();
   }
 

@@ -132,7 +132,7 @@ final class HoldVariants {
 
   private static List<BrokenVariant> listShedLockVariants() {
     // The primary's own guard covers a longer freeze.
-    String shortFreeze = "ShedLockTest.keepsTheLockThroughFreezesWithinTheReadLease";
+    String shortFreeze = "ShedLockTest.keepsTheLockThroughFreezesOnTheSharedClock";
     String seededRuns = "ShedLockTest.tellsNoTwoCallersThatTheyHoldTheLock";
     return List.of(
         new BrokenVariant(

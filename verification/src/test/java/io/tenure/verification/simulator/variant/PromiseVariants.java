@@ -71,7 +71,7 @@ final class PromiseVariants {
                 "core.state.serving.WriteAdmission", "if (committedResult != null)", "if (false)"),
         new BrokenVariant(
                 "Failover restarts lease periods",
-                "FailoverTest.expiresLockOfDeadHolderOnTimeThroughThreeFailovers")
+                "FailoverTest.expiresLockOnTimeThroughThreeFailoversOnTheSharedClock")
             .replaceSource(
                 REPLICA,
                 "log.raiseTimeToLastRecord(node.loop().getNanos());",
