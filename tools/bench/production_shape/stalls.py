@@ -74,6 +74,7 @@ def list_stalls(roles: dict[int, str], directory: Path) -> tuple[list[Stall], fl
     threads = {thread_id: ThreadState(role) for thread_id, role in roles.items()}
     # For each CPU, the end time and thread name of its recent time slices.
     slices: dict[int, collections.deque[tuple[float, str]]] = collections.defaultdict(lambda: collections.deque(maxlen=200))
+    node_thread_ids = {task.name for thread_id in roles for task in Path(f"/proc/{thread_id}/task").iterdir()}
     stalls: list[Stall] = []
     first_time = now = 0.0
     for line in read_perf_script(directory / "events", "tid,cpu,time,event,trace"):
@@ -82,7 +83,8 @@ def list_stalls(roles: dict[int, str], directory: Path) -> tuple[list[Stall], fl
         thread_id, cpu, now, event = int(match[1]), int(match[2]), float(match[3]), match[4]
         first_time = first_time or now
         if event == "sched_switch" and (switch := SWITCH_FIELDS.match(match[5])):
-            slices[cpu].append((now, re.sub(r"[@#/].*", "", switch[1])))
+            name = re.sub(r"[@#/].*", "", switch[1])
+            slices[cpu].append((now, name if switch[2] in node_thread_ids else f"foreign {name}"))
             if thread := threads.get(int(switch[2])):
                 is_runnable = switch[3].startswith("R")
                 thread.runnable_time, thread.blocked_time = (now, 0) if is_runnable else (0, now)
