@@ -6,9 +6,11 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.util.concurrent.FastThreadLocalThread;
+import io.tenure.runtime.YieldPoints;
 import java.nio.channels.ClosedChannelException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
@@ -55,6 +57,7 @@ final class OffloadLoop {
                 return;
               }
               channel.pipeline().replace(connection, null, new EventForwarder(connection));
+              channel.pipeline().addFirst(new YieldingHandler());
               target
                   .register(channel)
                   .addListener(
@@ -94,6 +97,15 @@ final class OffloadLoop {
       group = new MultiThreadIoEventLoopGroup(1, factory, backend.createHandlerFactory());
     }
     return group;
+  }
+
+  /** Adds a yield point before each write to the socket, of which a burst has hundreds. */
+  private static final class YieldingHandler extends ChannelOutboundHandlerAdapter {
+    @Override
+    public void flush(ChannelHandlerContext context) {
+      YieldPoints.yieldIfDue();
+      context.flush();
+    }
   }
 
   /** Passes a channel's events to the event loop. Reading pauses until that has taken the input. */

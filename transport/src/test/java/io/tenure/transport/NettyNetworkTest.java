@@ -13,6 +13,7 @@ import io.tenure.runtime.EncodedFrame;
 import io.tenure.runtime.MalformedDataException;
 import io.tenure.runtime.Message;
 import io.tenure.runtime.Worker;
+import io.tenure.runtime.YieldPoints;
 import java.io.Closeable;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -24,9 +25,11 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -188,6 +191,24 @@ class NettyNetworkTest {
     }
     runOnLoop(connection::close);
     assertThat(server.events.take()).isEqualTo(CloseReason.RESET);
+  }
+
+  @Test
+  void reachesAYieldPointWhenItWritesToAnOffloadedSocket() throws Exception {
+    connectAndSend(List.of());
+    Connection accepted = acceptedConnections.take();
+    Set<String> yieldingThreads = ConcurrentHashMap.newKeySet();
+    YieldPoints.setHandler(() -> yieldingThreads.add(Thread.currentThread().getName()));
+    try {
+      runOnLoop(accepted::offloadSocket);
+      for (int count = 0; count < 1000 && yieldingThreads.isEmpty(); count++) {
+        runOnLoop(() -> accepted.send(createFrame(1, 10)));
+        assertThat(client.events.take()).isEqualTo(createFrame(1, 10));
+      }
+      assertThat(yieldingThreads).containsExactly(NettyEventLoop.OFFLOAD_THREAD_NAME);
+    } finally {
+      YieldPoints.setHandler(() -> {});
+    }
   }
 
   @ParameterizedTest

@@ -12,11 +12,11 @@ final class CpuYielder {
       ThreadLocal.withInitial(
           () -> new CpuYielder(Thread.currentThread().getName(), System.nanoTime()));
 
-  private final boolean background;
+  private final boolean yielding;
   private long runStartNanos;
 
   CpuYielder(String threadName, long nowNanos) {
-    this.background = ThreadPriority.selectForThread(threadName) == ThreadPriority.BACKGROUND;
+    this.yielding = ThreadPriority.selectForThread(threadName).isYielding();
     this.runStartNanos = nowNanos;
   }
 
@@ -29,7 +29,7 @@ final class CpuYielder {
   }
 
   boolean isDue(long nowNanos) {
-    return background && nowNanos - runStartNanos >= MAX_RUN_NANOS;
+    return yielding && nowNanos - runStartNanos >= MAX_RUN_NANOS;
   }
 
   @SuppressWarnings("ThreadPriorityCheck")

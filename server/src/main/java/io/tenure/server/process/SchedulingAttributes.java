@@ -14,7 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Changes the time slice or nice value of a thread. Both are hints, so a refusal is ignored. */
 final class SchedulingAttributes {
-  private static final long SHORT_SLICE_NANOS = 300_000;
+  static final long SHORT_SLICE_NANOS = 300_000;
+  static final int RAISED_NICE_DECREMENT = 15;
+  private static final int MIN_NICE = -20;
   private static final int MAX_NICE = 19;
   private static final int CALLING_THREAD_ID = 0;
 
@@ -54,17 +56,38 @@ final class SchedulingAttributes {
     }
   }
 
-  /** Raises the nice value of {@code thread} to {@code niceIncrement} above {@code reference}'s. */
-  static void lowerPriority(LinuxThread thread, LinuxThread reference, int niceIncrement) {
+  /**
+   * Lowers the nice value of the calling thread, if the process has {@code CAP_SYS_NICE} or a
+   * sufficient {@code RLIMIT_NICE}. A thread that wakes several times in quick succession otherwise
+   * exceeds its share, and waits for the next scheduler tick behind a thread without yield points.
+   */
+  static void requestRaisedPriority() {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment attributes = readAttributes(CALLING_THREAD_ID, arena);
+      if (attributes != null) {
+        int nice = attributes.get(JAVA_INT, NICE_OFFSET) - RAISED_NICE_DECREMENT;
+        attributes.set(JAVA_INT, NICE_OFFSET, Math.max(MIN_NICE, nice));
+        writeAttributes(CALLING_THREAD_ID, attributes);
+      }
+    }
+  }
+
+  /**
+   * Applies {@code priority} to {@code thread}, relative to the nice value of {@code reference}.
+   */
+  static void lowerPriority(LinuxThread thread, LinuxThread reference, ThreadPriority priority) {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment attributes = readAttributes(thread.threadId(), arena);
       MemorySegment referenceAttributes = readAttributes(reference.threadId(), arena);
       if (attributes == null || referenceAttributes == null) {
         return;
       }
-      int nice = Math.min(MAX_NICE, referenceAttributes.get(JAVA_INT, NICE_OFFSET) + niceIncrement);
+      int nice =
+          Math.min(
+              MAX_NICE, referenceAttributes.get(JAVA_INT, NICE_OFFSET) + priority.niceIncrement);
       if (attributes.get(JAVA_INT, NICE_OFFSET) < nice) {
         attributes.set(JAVA_INT, NICE_OFFSET, nice);
+        attributes.set(JAVA_LONG, RUNTIME_OFFSET, priority.getSliceNanos());
         writeAttributes(thread.threadId(), attributes);
       }
     }

@@ -20,8 +20,11 @@ import org.jspecify.annotations.Nullable;
  * stops all of them: no further task starts and no further frame is sent.
  */
 public final class ServerRuntime implements Worker.Factory, AutoCloseable {
+  /** It mostly waits for the disk, so that a raised priority cannot starve other threads. */
+  private static final String SYNC_WORKER = "journal-sync";
+
   /** The name prefixes of the workers that requests wait for. */
-  private static final List<String> REQUEST_PATH_WORKERS = List.of("journal-sync", "state-reader");
+  private static final List<String> REQUEST_PATH_WORKERS = List.of(SYNC_WORKER, "state-reader");
 
   private final List<ExecutorService> workerExecutors = new CopyOnWriteArrayList<>();
 
@@ -73,6 +76,9 @@ public final class ServerRuntime implements Worker.Factory, AutoCloseable {
     } else {
       // A thread that a pinned loop started later would inherit the loop's CPU.
       executor.execute(() -> {});
+    }
+    if (name.equals(SYNC_WORKER)) {
+      executor.execute(SchedulingAttributes::requestRaisedPriority);
     }
     return new Worker() {
       @Override

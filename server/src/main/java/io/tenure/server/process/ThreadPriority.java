@@ -19,7 +19,10 @@ enum ThreadPriority {
    * The collector and the optimizing compiler, whose backlog slows every thread, and the live feed,
    * whose backlog slows the writers.
    */
-  REDUCED(5, 0.5, "ZWorker", "C2 Compiler", "feed-live", NettyEventLoop.OFFLOAD_THREAD_NAME),
+  REDUCED(5, 0.5, "ZWorker", "C2 Compiler", "feed-live"),
+
+  /** The feed's sockets, which are written in bursts of several milliseconds. */
+  FEED_SOCKETS(5, 0.5, NettyEventLoop.OFFLOAD_THREAD_NAME),
 
   /** The thread has a backlog of seconds or minutes, and is limited by {@link CpuYielder}. */
   BACKGROUND(
@@ -58,6 +61,19 @@ enum ThreadPriority {
     this.niceIncrement = niceIncrement;
     this.maxQueueFraction = maxQueueFraction;
     this.namePrefixes = List.of(namePrefixes);
+  }
+
+  /** Returns whether the thread gives up its CPU at yield points. */
+  boolean isYielding() {
+    return this == FEED_SOCKETS || this == BACKGROUND;
+  }
+
+  /**
+   * Returns the thread's time slice, or 0 for the kernel's. A yield forfeits the rest of a slice,
+   * so only a short one preserves the thread's share.
+   */
+  long getSliceNanos() {
+    return this == FEED_SOCKETS ? SchedulingAttributes.SHORT_SLICE_NANOS * 4 / 3 : 0;
   }
 
   /** Returns the first priority that lists a prefix of {@code threadName}, or {@link #NORMAL}. */

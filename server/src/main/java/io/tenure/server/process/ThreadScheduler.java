@@ -89,7 +89,7 @@ public final class ThreadScheduler {
       } else if (!thread.equals(referenceThread) && !name.equals(VM_THREAD_NAME)) {
         ThreadPriority priority = ThreadPriority.selectForThread(name);
         if (priority != ThreadPriority.NORMAL) {
-          SchedulingAttributes.lowerPriority(thread, referenceThread, priority.niceIncrement);
+          SchedulingAttributes.lowerPriority(thread, referenceThread, priority);
         }
         otherUsages.add(measureUsage(thread, priority, previousTimes, elapsedNanos));
       }

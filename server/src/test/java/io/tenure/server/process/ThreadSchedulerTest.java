@@ -27,10 +27,10 @@ class ThreadSchedulerTest {
 
   @ParameterizedTest
   @CsvSource({
-    "journal-sync, 0",
     "state-reader-0, 0",
     "ZWorkerYoung, 5",
     "feed-live, 5",
+    "socket-offload, 5",
     "archive-write, 5",
     "state-digester, 5",
     "rocksdb:high, 13",
@@ -47,11 +47,29 @@ class ThreadSchedulerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"archive-write@node-0, true", "feed-live@node-0, false", "node-0-loop, false"})
+  @CsvSource({
+    "archive-write@node-0, true",
+    "socket-offload, true",
+    "feed-live@node-0, false",
+    "node-0-loop, false"
+  })
   void yieldsOnlyOnBackgroundThreadsThatHaveRunForTheirInterval(String name, boolean expectedDue) {
     CpuYielder yielder = new CpuYielder(name, 0);
     assertThat(yielder.isDue(CpuYielder.MAX_RUN_NANOS - 1)).isFalse();
     assertThat(yielder.isDue(CpuYielder.MAX_RUN_NANOS)).isEqualTo(expectedDue);
+  }
+
+  @Test
+  void raisesThePriorityOfTheJournalAsFarAsTheProcessMay() throws Exception {
+    LinuxThread reference = startWorker("reference");
+    LinuxThread journal = startWorker("journal-sync");
+    new ThreadScheduler(reference, 2).updateThreads(null, List.of(reference, journal));
+
+    // nice(1) keeps the inherited value if the kernel refuses the change.
+    Process probe =
+        new ProcessBuilder("nice", "-n", "-" + SchedulingAttributes.RAISED_NICE_DECREMENT, "nice")
+            .start();
+    assertThat(readNice(journal)).isEqualTo(Integer.parseInt(probe.inputReader().readLine()));
   }
 
   @Test
