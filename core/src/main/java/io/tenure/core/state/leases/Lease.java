@@ -28,7 +28,7 @@ public final class Lease extends MetadataRow<Lease> {
 
   // As of the last appended record.
 
-  /** On a serving primary it is lowered by the lead of the record that set it (R11). */
+  /** As its record states it. {@link LeaseIndex#getDueMicros} tells when it is due. */
   public long deadlineMicros;
 
   /** The index of that record. It may be 0 for one before the start of the ages. */
@@ -43,7 +43,9 @@ public final class Lease extends MetadataRow<Lease> {
 
   boolean committedRevoked;
 
-  /** The index in the {@link DeadlineHeap}. */
+  // The position in the DeadlineQueue.
+  @Nullable Lease earlier;
+  @Nullable Lease later;
   int heapIndex;
 
   private final short textBytes;
@@ -119,10 +121,6 @@ public final class Lease extends MetadataRow<Lease> {
   void removeClaim(Claim claim) {
     claimCount--;
     newestClaim = LeaseMember.unlinkMember(newestClaim, claim);
-  }
-
-  public long getRemainingMillis(long timeMicros) {
-    return (deadlineMicros - timeMicros) / 1000;
   }
 
   public Effect createEffect(EffectKind kind, long newDeadlineMicros) {

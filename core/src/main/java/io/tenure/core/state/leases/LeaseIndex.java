@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public sealed class LeaseIndex permits LeaseTable {
   private final EntryMap<Lease> leases;
-  private final DeadlineHeap leasesByDeadline = new DeadlineHeap();
+  private final DeadlineQueue leasesByDeadline = new DeadlineQueue();
 
   /** The exclusive grants. */
   private final EntryMap<Claim> grants;
@@ -40,8 +40,6 @@ public sealed class LeaseIndex permits LeaseTable {
   private final Map<Key, NavigableMap<Long, Claim>> waitersByName = new HashMap<>();
 
   private final Set<Claim> provisionalGrants = new LinkedHashSet<>(0);
-
-  private List<AgeSample> ageSamples = List.of();
 
   LeaseIndex(long hashSeed) {
     leases = new EntryMap<>(hashSeed);
@@ -103,7 +101,7 @@ public sealed class LeaseIndex permits LeaseTable {
   public @Nullable Claim findDueGrant(byte[] name, long timeMicros) {
     Claim grant = LeaseMember.findMember(grants, name, computeHash(name));
     if (grant != null) {
-      return grant.lease.deadlineMicros <= timeMicros ? grant : null;
+      return getDueMicros(grant.lease) <= timeMicros ? grant : null;
     }
     SharedLock shared = findSharedLock(name);
     return shared == null ? null : shared.findDueGrant(timeMicros);
@@ -189,7 +187,7 @@ public sealed class LeaseIndex permits LeaseTable {
         grant.holder,
         grant.index,
         grant.lease.id,
-        grant.lease.getRemainingMillis(timeMicros),
+        getRemainingMillis(grant.lease, timeMicros),
         getWaiterCount(grant.name));
   }
 
@@ -239,7 +237,7 @@ public sealed class LeaseIndex permits LeaseTable {
 
   /** Returns the earliest lease deadline, or {@code Long.MAX_VALUE} without leases. */
   public long getFirstDeadlineMicros() {
-    return leasesByDeadline.getFirstDeadlineMicros();
+    return leasesByDeadline.getFirstDueMicros();
   }
 
   /** Returns the lease with the earliest deadline, of which there must be one. */
@@ -247,33 +245,27 @@ public sealed class LeaseIndex permits LeaseTable {
     return leasesByDeadline.getFirstLease();
   }
 
-  /** Lowers each deadline by the lead that {@code samples} give its record, instead of the last. */
+  /** Makes each lease due earlier by the lead that {@code samples} give its record. */
   public void setAgeSamples(List<AgeSample> samples) {
-    if (samples.equals(ageSamples)) {
-      return;
+    if (!samples.equals(leasesByDeadline.getAgeSamples())) {
+      leasesByDeadline.setAgeSamples(samples);
+      sharedLocks.values().forEach(SharedLock::scheduleAllChecks);
     }
-    for (Lease lease : leases.listEntries()) {
-      long deadlineMicros =
-          getLoggedDeadlineMicros(lease) - AgeSample.findLeadMicros(samples, lease.deadlineIndex);
-      if (deadlineMicros != lease.deadlineMicros) {
-        updateLease(lease, deadlineMicros, lease.revoked);
-      }
-    }
-    ageSamples = samples;
   }
 
-  /** Returns the deadline of {@code lease} as its record states it. */
-  public long getLoggedDeadlineMicros(Lease lease) {
-    return lease.deadlineMicros + getLeadMicros(lease.deadlineIndex);
+  /** Returns the deadline of {@code lease}, less the lead of the record that set it (R11). */
+  public long getDueMicros(Lease lease) {
+    return leasesByDeadline.getDueMicros(lease);
+  }
+
+  public long getRemainingMillis(Lease lease, long timeMicros) {
+    return Math.max(0, getDueMicros(lease) - timeMicros) / 1000;
   }
 
   /** Returns the time at which the committed deadline of {@code lease} is due. */
   public long getCommittedDueMicros(Lease lease) {
-    return lease.committedDeadlineMicros - getLeadMicros(lease.committedDeadlineIndex);
-  }
-
-  long getLeadMicros(long index) {
-    return AgeSample.findLeadMicros(ageSamples, index);
+    return lease.committedDeadlineMicros
+        - AgeSample.findLeadMicros(leasesByDeadline.getAgeSamples(), lease.committedDeadlineIndex);
   }
 
   public int getLeaseCount() {
@@ -348,12 +340,13 @@ public sealed class LeaseIndex permits LeaseTable {
     }
   }
 
-  void updateLease(Lease lease, long deadlineMicros, boolean revoked) {
-    boolean lowered = deadlineMicros < lease.deadlineMicros;
+  void setDeadline(Lease lease, long deadlineMicros, long deadlineIndex) {
+    long previousDueMicros = getDueMicros(lease);
+    leasesByDeadline.removeLease(lease);
     lease.deadlineMicros = deadlineMicros;
-    lease.revoked = revoked;
-    leasesByDeadline.moveLease(lease);
-    if (lowered) {
+    lease.deadlineIndex = deadlineIndex;
+    leasesByDeadline.addLease(lease);
+    if (getDueMicros(lease) < previousDueMicros) {
       for (Claim claim : lease.listClaims()) {
         if (claim.granted && !claim.share.isExclusive()) {
           Objects.requireNonNull(findSharedLock(claim.name)).scheduleCheck(claim);
@@ -371,7 +364,8 @@ public sealed class LeaseIndex permits LeaseTable {
     claim.lease.addClaim(claim);
     if (!claim.share.isExclusive()) {
       sharedLocks
-          .computeIfAbsent(new Key(claim.name), _ -> new SharedLock(claim.share.capacity()))
+          .computeIfAbsent(
+              new Key(claim.name), _ -> new SharedLock(claim.share.capacity(), leasesByDeadline))
           .addClaim(claim);
     } else if (claim.granted) {
       grants.addEntry(claim);

@@ -75,22 +75,14 @@ public final class LeaseTable extends LeaseIndex {
     for (Change change; (change = uncommittedChanges.pollLast()) != null; ) {
       switch (change.action) {
         case ADD -> unlinkRow(change.row);
-        case REMOVE -> restoreRow(change.row);
+        case REMOVE -> linkRow(change.row);
         case UPDATE -> {
           Lease lease = (Lease) change.row;
-          lease.deadlineIndex = lease.committedDeadlineIndex;
-          updateLease(lease, lease.committedDeadlineMicros, lease.committedRevoked);
+          lease.revoked = lease.committedRevoked;
+          setDeadline(lease, lease.committedDeadlineMicros, lease.committedDeadlineIndex);
         }
       }
     }
-  }
-
-  /** A removed lease may still have the lead of an earlier sample in its deadline. */
-  private void restoreRow(MetadataRow<?> row) {
-    if (row instanceof Lease lease) {
-      lease.deadlineMicros = lease.committedDeadlineMicros;
-    }
-    linkRow(row);
   }
 
   /** Commits the effects of the records up to {@code index}. */
@@ -185,8 +177,8 @@ public final class LeaseTable extends LeaseIndex {
       linkRow(lease);
     } else {
       boolean revoked = change.kind() == EffectKind.LEASE_REVOKE;
-      lease.deadlineIndex = revoked ? lease.deadlineIndex : index;
-      updateLease(lease, change.deadlineMicros() - getLeadMicros(lease.deadlineIndex), revoked);
+      lease.revoked = revoked;
+      setDeadline(lease, change.deadlineMicros(), revoked ? lease.deadlineIndex : index);
     }
     deadlineLimitMicros = Math.max(deadlineLimitMicros, change.deadlineMicros() + 1);
     recordChange(

@@ -5,6 +5,7 @@ import java.util.AbstractCollection;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Iterator;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
@@ -24,6 +25,7 @@ final class SharedLock {
       Comparator.comparingLong(Check::checkMicros).thenComparingLong(check -> check.grant.index);
 
   final int capacity;
+  private final DeadlineQueue deadlines;
   private final NavigableMap<Long, Check> checksByToken = new TreeMap<>();
 
   /** A renewal does not reorder this set. {@link #findDueGrant} does, when it meets the grant. */
@@ -32,8 +34,9 @@ final class SharedLock {
   private int heldWeight;
   private int claimCount;
 
-  SharedLock(int capacity) {
+  SharedLock(int capacity, DeadlineQueue deadlines) {
     this.capacity = capacity;
+    this.deadlines = deadlines;
   }
 
   int getHeldWeight() {
@@ -72,7 +75,7 @@ final class SharedLock {
   @Nullable Claim findDueGrant(long timeMicros) {
     while (!checksByTime.isEmpty() && checksByTime.first().checkMicros <= timeMicros) {
       Claim grant = checksByTime.first().grant;
-      if (grant.lease.deadlineMicros <= timeMicros) {
+      if (deadlines.getDueMicros(grant.lease) <= timeMicros) {
         return grant;
       }
       scheduleCheck(grant);
@@ -80,9 +83,13 @@ final class SharedLock {
     return null;
   }
 
+  void scheduleAllChecks() {
+    List.copyOf(getGrants()).forEach(this::scheduleCheck);
+  }
+
   /** Adds {@code grant}, or moves it to the present deadline of its lease. */
   void scheduleCheck(Claim grant) {
-    Check check = new Check(grant.lease.deadlineMicros, grant);
+    Check check = new Check(deadlines.getDueMicros(grant.lease), grant);
     Check previous = checksByToken.put(grant.index, check);
     if (previous != null) {
       checksByTime.remove(previous);

@@ -73,7 +73,7 @@ final class LeaseLifecycle {
   }
 
   boolean isDue(Lease lease) {
-    return lease.deadlineMicros <= state.getTimeMicros();
+    return state.leases.getDueMicros(lease) <= state.getTimeMicros();
   }
 
   /** Also adds to {@code lockNames} the locks that {@code operation} can observe or free. */
@@ -161,7 +161,7 @@ final class LeaseLifecycle {
   /** Blocks the lease's renewals, so that it ends at its deadline. */
   void revokeLease(Lease lease) {
     if (!lease.revoked) {
-      long deadlineMicros = state.leases.getLoggedDeadlineMicros(lease);
+      long deadlineMicros = lease.deadlineMicros;
       state.addEffect(lease.createEffect(EffectKind.LEASE_REVOKE, deadlineMicros));
     }
   }
@@ -192,8 +192,7 @@ final class LeaseLifecycle {
     }
     state.addEffect(
         lease.createEffect(
-            expired ? EffectKind.LEASE_EXPIRE : EffectKind.LEASE_RELEASE,
-            state.leases.getLoggedDeadlineMicros(lease)));
+            expired ? EffectKind.LEASE_EXPIRE : EffectKind.LEASE_RELEASE, lease.deadlineMicros));
   }
 
   private void endClaim(Claim claim, boolean expired) {

@@ -78,7 +78,7 @@ final class LeaseReader {
         grant.holder,
         grant.index,
         lease.id,
-        lease.getRemainingMillis(missedTime.getShownTimeMicros(lease)),
+        state.leases.getRemainingMillis(lease, missedTime.getShownTimeMicros(lease)),
         lease.owner,
         lease.address,
         grant.share);
@@ -151,7 +151,7 @@ final class LeaseReader {
     return new Result.LeaseStatus(
         leaseId,
         lease.periodMillis,
-        lease.getRemainingMillis(missedTime.getShownTimeMicros(lease)),
+        state.leases.getRemainingMillis(lease, missedTime.getShownTimeMicros(lease)),
         lease.revoked,
         lease.owner,
         keys,

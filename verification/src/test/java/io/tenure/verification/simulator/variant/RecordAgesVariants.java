@@ -30,9 +30,9 @@ final class RecordAgesVariants {
                 "A lead lowers the deadline of a later lease",
                 "RecordAgesTest.endsOlderAndNewerPeriodsOnTimeAfterFreezeAndFailover")
             .replaceSource(
-                "core.state.leases.LeaseIndex",
-                "findLeadMicros(samples, lease.deadlineIndex)",
-                "findLeadMicros(samples, 0)"),
+                "core.state.leases.DeadlineQueue",
+                "findLeadMicros(ageSamples, lease.deadlineIndex)",
+                "findLeadMicros(ageSamples, 0)"),
         new BrokenVariant(
                 "A lead ends no key",
                 "RecordAgesTest.endsOlderAndNewerPeriodsOnTimeAfterFreezeAndFailover")
