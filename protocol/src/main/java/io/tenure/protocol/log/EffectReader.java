@@ -56,6 +56,11 @@ public final class EffectReader {
     return true;
   }
 
+  /** Returns whether the next effect has {@code nextKind}, and is not one of a shared lock. */
+  public boolean isFollowedBy(EffectKind nextKind) {
+    return reader.getRemaining() > 0 && getArray()[reader.getOffset()] == nextKind.getCode(false);
+  }
+
   public EffectKind getKind() {
     return kind;
   }

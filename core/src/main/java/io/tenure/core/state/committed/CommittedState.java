@@ -249,7 +249,7 @@ public final class CommittedState {
     for (EffectReader effects = new EffectReader(body); effects.readNext(); ) {
       if (!Row.isKeyEffect(effects.getKind())) {
         if (!leases.isServing()) {
-          leases.applyEffect(effects.toEffect(), index, account);
+          leases.applyCommittedEffect(effects, index, header.appliedTimeMicros, account);
         }
         continue;
       }

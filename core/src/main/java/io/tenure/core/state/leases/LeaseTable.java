@@ -7,7 +7,10 @@ import io.tenure.protocol.LeaseIds;
 import io.tenure.protocol.Origins;
 import io.tenure.protocol.log.Effect;
 import io.tenure.protocol.log.EffectKind;
+import io.tenure.protocol.log.EffectReader;
+import io.tenure.runtime.ByteReader;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -34,6 +37,7 @@ public final class LeaseTable extends LeaseIndex {
       boolean revoked) {}
 
   private final ChangedRows changedRows = new ChangedRows();
+  private final DeferredHolds deferredHolds = new DeferredHolds(this);
   private final ArrayDeque<Change> uncommittedChanges = new ArrayDeque<>(0);
   private boolean serving;
   private int servingPeriod;
@@ -50,6 +54,7 @@ public final class LeaseTable extends LeaseIndex {
 
   /** Makes the following effects uncommitted until {@link #commitChanges}. */
   public void startServing() {
+    deferredHolds.enterAllHolds();
     serving = true;
     servingPeriod++;
   }
@@ -105,8 +110,51 @@ public final class LeaseTable extends LeaseIndex {
     return leaseIds;
   }
 
+  /**
+   * Applies the current effect of a committed record, which changes a lease or a lock, to a table
+   * that does not serve. It may apply the next effect too. {@code account} must not vary.
+   */
+  public void applyCommittedEffect(
+      EffectReader effects, long index, long timeMicros, MemoryAccount account) {
+    long leaseId = effects.getLeaseId();
+    EffectKind kind = effects.getKind();
+    boolean startsHold =
+        kind == EffectKind.LEASE_GRANT
+            && effects.isFollowedBy(EffectKind.LOCK_GRANT)
+            && LeaseIds.getIndex(leaseId) == index;
+    int endedSlot =
+        kind == EffectKind.LOCK_RELEASE && effects.isFollowedBy(EffectKind.LEASE_RELEASE)
+            ? deferredHolds.findSlot(leaseId)
+            : -1;
+    if (!startsHold && endedSlot < 0) {
+      applyEffect(effects.toEffect(), index, account);
+      return;
+    }
+    int startOffset = effects.getEffectOffset();
+    long deadlineMicros = effects.getDeadlineMicros();
+    effects.readNext();
+    int endOffset = effects.getEffectOffset() + effects.getEffectLength();
+    if (effects.getLeaseId() != leaseId) {
+      applyEffect(
+          Effect.decode(new ByteReader(effects.getArray(), startOffset, endOffset - startOffset)),
+          index,
+          account);
+      applyEffect(effects.toEffect(), index, account);
+    } else if (startsHold) {
+      deadlineLimitMicros = Math.max(deadlineLimitMicros, deadlineMicros + 1);
+      deferredHolds.addHold(
+          leaseId,
+          Arrays.copyOfRange(effects.getArray(), startOffset, endOffset),
+          timeMicros,
+          account);
+    } else {
+      deferredHolds.removeHold(endedSlot);
+    }
+  }
+
   /** Applies an effect of the record at {@code index}, and charges new rows to {@code account}. */
   public void applyEffect(Effect effect, long index, MemoryAccount account) {
+    deferredHolds.enterHold(effect.leaseId());
     switch (effect) {
       case Effect.Put put -> setKeyLease(put.key(), put.leaseId(), index, account);
       case Effect.KeyRemoval removal -> setKeyLease(removal.key(), LeaseIds.NONE, index, account);
@@ -129,16 +177,19 @@ public final class LeaseTable extends LeaseIndex {
       removeRow(previous, index);
     }
     if (leaseId != LeaseIds.NONE) {
+      deferredHolds.enterHold(leaseId);
       addRow(new Attachment(key, computeHash(key), getLease(leaseId), account), index);
     }
   }
 
   /** Removes every row and releases its memory. The table must not be serving. */
   public void removeAllLeases() {
+    deferredHolds.enterAllHolds();
     listRows().forEach(row -> removeRow(row, 0));
   }
 
   public void drainChanges(Keyspace keyspace, long agesIndex, StoreBatch batch) {
+    deferredHolds.enterAllHolds();
     changedRows.drainRows(keyspace, agesIndex, batch);
   }
 
