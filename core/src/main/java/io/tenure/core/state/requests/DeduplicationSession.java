@@ -1,12 +1,14 @@
 package io.tenure.core.state.requests;
 
 import io.tenure.core.admission.MemoryAccount;
+import io.tenure.protocol.LeaseIds;
 import io.tenure.protocol.log.StoredResult;
 import io.tenure.protocol.request.LockStatus;
 import io.tenure.protocol.request.Result;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +19,13 @@ public final class DeduplicationSession {
   /** The heap size of a session, its map slot and its array header. */
   private static final int OVERHEAD_BYTES = 144;
 
+  // The two most common results beside the default one are flags of their log index.
+  static final int DELETED_KEY = 1;
+  static final int GRANTED_LOCK = 2;
+  static final int EXPLICIT_RESULT = 3;
+  private static final int FORM_SHIFT = Long.SIZE - 2;
+
+  private final int partition;
   long clientId;
 
   /** Charged while the session is in its table. */
@@ -39,21 +48,25 @@ public final class DeduplicationSession {
   boolean dirty;
 
   /**
-   * Pairs of sequence and log index. Those from {@code start} to {@code end} are in use, in order
-   * of sequence.
+   * Pairs of sequence and log index, with the form of the result in its highest bits. Those from
+   * {@code start} to {@code end} are in use, in order of sequence.
    */
   private long[] pairs = new long[2];
 
-  /** The result of each pair, where it is not the default one. Allocated on first use. */
+  /** The result of each pair whose form is explicit. Allocated on first use. */
   private @Nullable Result @Nullable [] results;
 
   private int start;
   private int end;
 
+  /** The sequence of the last pair. It spares a new request a read of {@link #pairs}. */
+  private long lastSequence;
+
   /** The heap size of the refusals, counters and rows among the results in use. */
   private long detailBytes;
 
-  DeduplicationSession(long clientId, MemoryAccount account) {
+  DeduplicationSession(int partition, long clientId, MemoryAccount account) {
+    this.partition = partition;
     this.clientId = clientId;
     this.account = account;
   }
@@ -83,11 +96,12 @@ public final class DeduplicationSession {
   }
 
   long getFirstIndex() {
-    return pairs[2 * start + 1];
+    return getIndex(start);
   }
 
-  @Nullable Result getFirstExplicitResult() {
-    return getExplicitResult(start);
+  /** Returns 0 for the default result. */
+  int getFirstForm() {
+    return getForm(start);
   }
 
   /**
@@ -106,38 +120,62 @@ public final class DeduplicationSession {
   public @Nullable Result findResult(long sequence) {
     int slot = findSlot(sequence);
     return slot < end && pairs[2 * slot] == sequence
-        ? resolveResult(getExplicitResult(slot), pairs[2 * slot + 1])
+        ? resolveResult(getStoredResult(slot), getIndex(slot))
         : null;
   }
 
   void trimResults(long newFirstIncompleteSequence) {
     firstIncompleteSequence = Math.max(firstIncompleteSequence, newFirstIncompleteSequence);
-    int newStart = findSlot(firstIncompleteSequence);
-    if (results != null) {
-      for (int slot = start; slot < newStart; slot++) {
+    for (; start < end && pairs[2 * start] < firstIncompleteSequence; start++) {
+      if (results != null && getForm(start) == EXPLICIT_RESULT) {
         // Without refusals, no old result needs to be read from memory.
-        detailBytes -= detailBytes == 0 ? 0 : estimateDetailBytes(results[slot]);
-        results[slot] = null;
+        detailBytes -= detailBytes == 0 ? 0 : estimateDetailBytes(results[start]);
+        results[start] = null;
       }
     }
-    start = newStart;
   }
 
   void addResult(long sequence, long index, @Nullable Result result) {
-    reserveSlot();
-    int slot = findSlot(sequence);
-    System.arraycopy(pairs, 2 * slot, pairs, 2 * slot + 2, 2 * (end - slot));
-    pairs[2 * slot] = sequence;
-    pairs[2 * slot + 1] = index;
-    if (results == null && result != null) {
-      results = new Result[pairs.length / 2];
-    }
-    if (results != null) {
-      System.arraycopy(results, slot, results, slot + 1, end - slot);
+    int form = selectForm(result, index);
+    int slot = addPair(sequence, index, form);
+    if (form == EXPLICIT_RESULT) {
+      results = results == null ? new Result[pairs.length / 2] : results;
       results[slot] = result;
       detailBytes += estimateDetailBytes(result);
     }
+  }
+
+  /** Returns the slot of the new pair. */
+  int addPair(long sequence, long index, int form) {
+    reserveSlot();
+    int slot = findSlot(sequence);
+    if (slot == end) {
+      lastSequence = sequence;
+    } else {
+      System.arraycopy(pairs, 2 * slot, pairs, 2 * slot + 2, 2 * (end - slot));
+      if (results != null) {
+        System.arraycopy(results, slot, results, slot + 1, end - slot);
+        results[slot] = null;
+      }
+    }
+    pairs[2 * slot] = sequence;
+    pairs[2 * slot + 1] = (long) form << FORM_SHIFT | index;
     end++;
+    return slot;
+  }
+
+  private int selectForm(@Nullable Result result, long index) {
+    if (result == null) {
+      return 0;
+    }
+    if (result instanceof Result.LockGranted grant) {
+      return grant.token() == index
+              && grant.leaseId() == LeaseIds.createLeaseId(partition, index)
+              && grant.remainingMillis() == 0
+          ? GRANTED_LOCK
+          : EXPLICIT_RESULT;
+    }
+    return result.equals(new Result.Written(index, 1)) ? DELETED_KEY : EXPLICIT_RESULT;
   }
 
   long estimateBytes() {
@@ -153,7 +191,7 @@ public final class DeduplicationSession {
   public long countDetailBytes(long sequence) {
     long byteCount = detailBytes;
     for (int slot = start; byteCount > 0 && slot < end && pairs[2 * slot] < sequence; slot++) {
-      byteCount -= estimateDetailBytes(getExplicitResult(slot));
+      byteCount -= estimateDetailBytes(getStoredResult(slot));
     }
     return byteCount;
   }
@@ -182,13 +220,14 @@ public final class DeduplicationSession {
     writer.writeVarInt(end - start);
     for (int slot = start; slot < end; slot++) {
       writer.writeVarLong(pairs[2 * slot]);
-      writer.writeVarLong(pairs[2 * slot + 1]);
-      StoredResult.encodeOptional(getExplicitResult(slot), writer);
+      writer.writeVarLong(getIndex(slot));
+      StoredResult.encodeOptional(getStoredResult(slot), writer);
     }
   }
 
-  static DeduplicationSession decode(ByteReader reader, boolean isVersion1, MemoryAccount account) {
-    DeduplicationSession session = new DeduplicationSession(reader.readLong(), account);
+  static DeduplicationSession decode(
+      ByteReader reader, boolean isVersion1, int partition, MemoryAccount account) {
+    DeduplicationSession session = new DeduplicationSession(partition, reader.readLong(), account);
     session.firstIncompleteSequence = reader.readVarLong();
     session.lastTimeMicros = RequestTable.getIntervalStartMicros(reader.readVarLong());
     if (!isVersion1) {
@@ -203,14 +242,30 @@ public final class DeduplicationSession {
     return session;
   }
 
-  private @Nullable Result getExplicitResult(int slot) {
-    return results == null ? null : results[slot];
+  private long getIndex(int slot) {
+    return pairs[2 * slot + 1] & ((1L << FORM_SHIFT) - 1);
+  }
+
+  private int getForm(int slot) {
+    return (int) (pairs[2 * slot + 1] >>> FORM_SHIFT);
+  }
+
+  /** Returns null for the default result. */
+  private @Nullable Result getStoredResult(int slot) {
+    long index = getIndex(slot);
+    return switch (getForm(slot)) {
+      case DELETED_KEY -> new Result.Written(index, 1);
+      case GRANTED_LOCK ->
+          new Result.LockGranted(index, LeaseIds.createLeaseId(partition, index), 0);
+      case EXPLICIT_RESULT -> Objects.requireNonNull(results)[slot];
+      default -> null;
+    };
   }
 
   /** Returns the first slot whose sequence is at least {@code sequence}, or {@code end}. */
   private int findSlot(long sequence) {
     // Most lookups are for a new request, or for a first incomplete sequence that has not moved.
-    if (start == end || pairs[2 * end - 2] < sequence) {
+    if (start == end || lastSequence < sequence) {
       return end;
     }
     if (pairs[2 * start] >= sequence) {

@@ -22,9 +22,15 @@ final class LocalRetention {
   /** Bounds the memory of a replay. Of these intervals, 10 cover the retention, and 2 are spare. */
   static final int MAX_INTERVAL_COUNT = 12;
 
+  /** The clock is read this long after a session, once for all sessions until then. */
+  private static final long READ_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final long NOT_READ = Long.MAX_VALUE;
+  private static final long NO_INTERVAL = -1;
+
   private static final class Interval {
     final long startMicros;
-    long releaseNanos;
+    long releaseNanos = NOT_READ;
 
     Interval(long startMicros) {
       this.startMicros = startMicros;
@@ -38,12 +44,22 @@ final class LocalRetention {
 
   private @Nullable ScheduledTask timer;
 
+  /** The interval of the last session, while the clock has not been read since. */
+  private long unreadStartMicros = NO_INTERVAL;
+
   LocalRetention(EventLoop loop) {
     this.loop = loop;
   }
 
   /** Notes that a session of the interval from {@code startMicros} was applied or restored now. */
   void recordSession(long startMicros) {
+    if (startMicros == unreadStartMicros) {
+      return;
+    }
+    if (unreadStartMicros == NO_INTERVAL) {
+      loop.schedule(READ_DELAY_NANOS, this::setReleaseTimes);
+    }
+    unreadStartMicros = startMicros;
     int index = intervals.size();
     while (index > 0 && intervals.get(index - 1).startMicros > startMicros) {
       index--;
@@ -51,9 +67,17 @@ final class LocalRetention {
     if (index == 0 || intervals.get(index - 1).startMicros < startMicros) {
       intervals.add(index++, new Interval(startMicros));
     }
-    intervals.get(index - 1).releaseNanos = loop.getNanos() + RETENTION_NANOS;
+    intervals.get(index - 1).releaseNanos = NOT_READ;
     if (intervals.size() > MAX_INTERVAL_COUNT) {
       intervals.removeFirst();
+    }
+  }
+
+  private void setReleaseTimes() {
+    unreadStartMicros = NO_INTERVAL;
+    long releaseNanos = loop.getNanos() + RETENTION_NANOS;
+    for (Interval interval : intervals) {
+      interval.releaseNanos = Math.min(interval.releaseNanos, releaseNanos);
     }
   }
 
@@ -63,6 +87,7 @@ final class LocalRetention {
    */
   long limitCutoff(long cutoffMicros, Runnable onRelease) {
     cancelTimer();
+    setReleaseTimes();
     long nowNanos = loop.getNanos();
     while (!intervals.isEmpty() && intervals.getFirst().releaseNanos <= nowNanos) {
       intervals.removeFirst();

@@ -2,8 +2,6 @@ package io.tenure.core.state.requests;
 
 import io.tenure.core.admission.MemoryAccount;
 import io.tenure.core.state.format.EntryMap;
-import io.tenure.protocol.LeaseIds;
-import io.tenure.protocol.request.Result;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,12 +24,13 @@ final class PackedSessions {
 
   private static final int CLOCK_BITS = 40;
 
-  // The parts of FIELDS, from the lowest bit: these flags, the number of the session's expiry
+  // The parts of FIELDS, from the lowest bit: these flags and the form of the result, the number of
+  // the session's expiry
   // interval, and the distance from the first incomplete sequence to the sequence.
   private static final long DIRTY = 1;
   private static final long ORDERED = 2;
-  private static final long DELETED_KEY = 4;
-  private static final long GRANTED_LOCK = 8;
+  private static final int FORM_SHIFT = 2;
+  private static final int FORM_MASK = 3;
   private static final int FLAG_BITS = 4;
   private static final int INTERVAL_BITS = 32;
   private static final int DISTANCE_SHIFT = FLAG_BITS + INTERVAL_BITS;
@@ -39,7 +38,6 @@ final class PackedSessions {
   private static final double MAX_LOAD = 0.8;
   private static final double LOAD_AFTER_RESIZE = 0.6;
 
-  private final int partition;
   private final long hashSeed;
   private final MemoryAccount defaultAccount;
   private long[] words = {};
@@ -50,8 +48,7 @@ final class PackedSessions {
   private int slotCount;
   private int size;
 
-  PackedSessions(int partition, long hashSeed, MemoryAccount defaultAccount) {
-    this.partition = partition;
+  PackedSessions(long hashSeed, MemoryAccount defaultAccount) {
     this.hashSeed = hashSeed;
     this.defaultAccount = defaultAccount;
   }
@@ -137,14 +134,8 @@ final class PackedSessions {
     long index = session.getFirstIndex();
     long distance = sequence - session.firstIncompleteSequence;
     long interval = session.lastTimeMicros / RequestTable.EXPIRY_INTERVAL_MICROS;
-    Result result = session.getFirstExplicitResult();
-    long resultFlag =
-        result == null
-            ? 0
-            : result.equals(createResult(DELETED_KEY, index))
-                ? DELETED_KEY
-                : result.equals(createResult(GRANTED_LOCK, index)) ? GRANTED_LOCK : -1;
-    if (resultFlag < 0
+    int form = session.getFirstForm();
+    if (form == DeduplicationSession.EXPLICIT_RESULT
         || index == 0
         || (session.lastOrderedSequence != 0 && session.lastOrderedSequence != sequence)
         || distance >>> (Long.SIZE - 1 - DISTANCE_SHIFT) != 0
@@ -155,7 +146,7 @@ final class PackedSessions {
     }
     return distance << DISTANCE_SHIFT
         | interval << FLAG_BITS
-        | resultFlag
+        | (long) form << FORM_SHIFT
         | (session.lastOrderedSequence != 0 ? ORDERED : 0)
         | (session.dirty ? DIRTY : 0);
   }
@@ -173,14 +164,7 @@ final class PackedSessions {
     session.lastPrimaryEpoch = words[offset + EPOCH_AND_CLOCK] >>> CLOCK_BITS;
     session.lastClockMillis = words[offset + EPOCH_AND_CLOCK] & ((1L << CLOCK_BITS) - 1);
     session.dirty = (fields & DIRTY) != 0;
-    session.addResult(sequence, index, createResult(fields, index));
-  }
-
-  private @Nullable Result createResult(long fields, long index) {
-    if ((fields & GRANTED_LOCK) != 0) {
-      return new Result.LockGranted(index, LeaseIds.createLeaseId(partition, index), 0);
-    }
-    return (fields & DELETED_KEY) != 0 ? new Result.Written(index, 1) : null;
+    session.addPair(sequence, index, (int) (fields >>> FORM_SHIFT) & FORM_MASK);
   }
 
   private static long decodeTimeMicros(long fields) {

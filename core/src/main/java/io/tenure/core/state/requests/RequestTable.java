@@ -46,6 +46,7 @@ public final class RequestTable {
   private record StoredSegment(byte[] storeKey, long lastTimeMicros) {}
 
   private final PartitionHeader header;
+  private final int partition;
 
   private final MemoryAccount defaultAccount;
   private final LocalRetention localRetention;
@@ -76,9 +77,10 @@ public final class RequestTable {
       EventLoop loop) {
     this.localRetention = new LocalRetention(loop);
     this.header = header;
+    this.partition = partition;
     this.defaultAccount = defaultAccount;
-    this.packedSessions = new PackedSessions(partition, hashSeed, defaultAccount);
-    this.unpackedSession = new DeduplicationSession(0, defaultAccount);
+    this.packedSessions = new PackedSessions(hashSeed, defaultAccount);
+    this.unpackedSession = new DeduplicationSession(partition, 0, defaultAccount);
   }
 
   static long getIntervalStartMicros(long timeMicros) {
@@ -156,9 +158,13 @@ public final class RequestTable {
       session.dirty = true;
       dirtyClientIds.addLong(session.clientId);
     }
-    // Charging first keeps a caller with one session among the pool's active accounts.
-    chargeBytes(account, saveSession(session));
-    chargeBytes(previousAccount, -previousBytes);
+    long byteCount = saveSession(session);
+    if (byteCount != previousBytes || !account.equals(previousAccount)) {
+      // Charging first keeps a caller with one session among the pool's active accounts.
+
+      chargeBytes(account, byteCount);
+      chargeBytes(previousAccount, -previousBytes);
+    }
   }
 
   public void expireSessions(long timeMicros) {
@@ -223,7 +229,7 @@ public final class RequestTable {
     if (session == unpackedSession && !packedSessions.writeSession(session)) {
       packedSessions.removeSession(session.clientId);
       sessions.put(session.clientId, session);
-      unpackedSession = new DeduplicationSession(0, defaultAccount);
+      unpackedSession = new DeduplicationSession(partition, 0, defaultAccount);
     }
     return estimateBytes(session);
   }
@@ -279,7 +285,7 @@ public final class RequestTable {
     long lastTimeMicros = 0;
     while (reader.getRemaining() > 0) {
       DeduplicationSession session =
-          DeduplicationSession.decode(reader, isVersion1, defaultAccount);
+          DeduplicationSession.decode(reader, isVersion1, partition, defaultAccount);
       DeduplicationSession previous = findRetainedSession(session.clientId);
       long previousBytes = previous == null ? 0 : estimateBytes(previous);
       sessions.remove(session.clientId);

@@ -15,7 +15,7 @@ class DeduplicationSessionTest {
   @Test
   void countsEveryRecordedRefusalUntilItIsTrimmed() {
     DeduplicationSession session =
-        new DeduplicationSession(1, new MemoryBudget(1 << 20).getOwnCaller().retained());
+        new DeduplicationSession(0, 1, new MemoryBudget(1 << 20).getOwnCaller().retained());
     Result refusal =
         new Result.Conflict(ErrorCode.CONDITION_FAILED, "k".repeat(MESSAGE_LENGTH), 0, 1, null);
     for (int sequence = 1; sequence <= RESULT_COUNT; sequence++) {
