@@ -5,6 +5,7 @@ import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
 import io.tenure.runtime.MalformedDataException;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 
 /**
  * One change in a record. A record lists every change explicitly: a lease's end follows one effect
@@ -116,18 +117,25 @@ public sealed interface Effect {
     @Override
     public void encode(ByteWriter writer) {
       encodeHeader(this, deadlineMicros, writer);
-      ByteWriter payload = new ByteWriter(64);
-      payload.writeVarLong(periodMillis);
-      payload.writeBoolean(endsWithLocks);
-      payload.writeString(owner);
+      int lengthOffset = writer.getSize();
+      writer.writeByte(0);
+      writer.writeVarLong(periodMillis);
+      writer.writeBoolean(endsWithLocks);
+      writer.writeString(owner);
       if (secretHash != 0 || !address.isEmpty()) {
-        payload.writeLong(secretHash);
+        writer.writeLong(secretHash);
       }
       if (!address.isEmpty()) {
-        payload.writeString(address);
+        writer.writeString(address);
       }
-      writer.writeVarInt(payload.getSize());
-      writer.writeRaw(payload.getArray(), 0, payload.getSize());
+      int length = writer.getSize() - lengthOffset - 1;
+      if (length <= Byte.MAX_VALUE) {
+        writer.getArray()[lengthOffset] = (byte) length;
+      } else {
+        byte[] payload = Arrays.copyOfRange(writer.getArray(), lengthOffset + 1, writer.getSize());
+        writer.truncate(lengthOffset);
+        writer.writeBytes(payload);
+      }
     }
   }
 

@@ -36,6 +36,8 @@ public final class LeaseTable extends LeaseIndex {
       long deadlineIndex,
       boolean revoked) {}
 
+  private static final int MAX_PREFETCHED_CHANGES = 64;
+
   private final ChangedRows changedRows = new ChangedRows();
   private final DeferredHolds deferredHolds = new DeferredHolds(this);
   private final ArrayDeque<Change> uncommittedChanges = new ArrayDeque<>(0);
@@ -95,6 +97,21 @@ public final class LeaseTable extends LeaseIndex {
     while (!uncommittedChanges.isEmpty() && uncommittedChanges.element().index <= index) {
       commitChange(uncommittedChanges.remove());
     }
+  }
+
+  /** Loads what a commit up to {@code index} reads into the CPU's cache, and returns any number. */
+  public long prefetchChanges(long index) {
+    long sum = 0;
+    int remainingCount = MAX_PREFETCHED_CHANGES;
+    for (Change change : uncommittedChanges) {
+      if (change.index > index || remainingCount-- == 0) {
+        break;
+      }
+      sum +=
+          change.row.changedRowIndex
+              + (change.row instanceof Lease lease ? lease.committedDeadlineIndex : 0);
+    }
+    return sum;
   }
 
   /** Returns the leases that are due at {@code timeMicros} but for their uncommitted changes. */

@@ -81,6 +81,9 @@ final class GrantPolls {
   }
 
   void onLockChanged(Effect.LockChange change) {
+    if (polls.isEmpty() && change.claimId() == 0) {
+      return;
+    }
     WaiterId waiter = new WaiterId(new Key(change.key()), change.leaseId());
     Poll poll = polls.isEmpty() ? null : removePoll(waiter);
     if (poll != null && (change.kind() != EffectKind.LOCK_GRANT || !needsRepetition(poll))) {

@@ -182,13 +182,15 @@ final class LeaseLifecycle {
 
   /** Ends a lease with its keys and claims. */
   void endLease(Lease lease, boolean expired) {
-    for (byte[] key : lease.listKeys()) {
+    List<byte[]> keys = lease.listKeys();
+    for (int i = 0; i < keys.size(); i++) {
       state.addEffect(
           new Effect.KeyRemoval(
-              expired ? EffectKind.KEY_EXPIRE : EffectKind.DELETE, key, lease.id));
+              expired ? EffectKind.KEY_EXPIRE : EffectKind.DELETE, keys.get(i), lease.id));
     }
-    for (Claim claim : lease.listClaims()) {
-      endClaim(claim, expired);
+    List<Claim> claims = lease.listClaims();
+    for (int i = 0; i < claims.size(); i++) {
+      endClaim(claims.get(i), expired);
     }
     state.addEffect(
         lease.createEffect(

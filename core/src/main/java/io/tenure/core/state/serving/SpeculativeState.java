@@ -15,6 +15,7 @@ import io.tenure.protocol.log.Effect;
 import io.tenure.protocol.log.EffectReader;
 import io.tenure.protocol.log.LogRecord;
 import io.tenure.protocol.log.RecordBody;
+import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Request;
 import io.tenure.protocol.request.Result;
 import io.tenure.runtime.ByteReader;
@@ -23,6 +24,7 @@ import io.tenure.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -37,6 +39,7 @@ final class SpeculativeState {
   /** An uncommitted record, with the call that it answers, if any. */
   static final class PendingRecord extends EntryMap.Entry<PendingRecord> {
     final LogRecord record;
+    final long index;
 
     /** Null for an expiry. */
     final RecordBody.@Nullable Call cause;
@@ -46,6 +49,9 @@ final class SpeculativeState {
 
     final Result result;
 
+    /** Whether {@link #pendingByRequestId} has this record. */
+    boolean indexed;
+
     PendingRecord(
         LogRecord record,
         RecordBody.@Nullable Call cause,
@@ -54,6 +60,7 @@ final class SpeculativeState {
         int requestIdHash) {
       super(requestIdHash);
       this.record = record;
+      this.index = record.getIndex();
       this.cause = cause;
       this.call = call;
       this.result = result;
@@ -68,12 +75,17 @@ final class SpeculativeState {
 
   private record CommitTask(long index, Runnable action) {}
 
+  /** About as many as a CPU has cache misses in flight. */
+  private static final int PREFETCHED_RECORD_COUNT = 16;
+
   /** Reflects every effect added so far, including those of the record being built. */
   final LeaseTable leases;
 
   final CommittedState committed;
   private final PrimaryLog log;
   private final ArrayDeque<PendingRecord> pendingRecords = new ArrayDeque<>(0);
+
+  /** An ordered write enters only when a sequence of its client repeats. */
   private final EntryMap<PendingRecord> pendingByRequestId;
 
   /** By client id, the sequence of the last ordered write among the uncommitted records. */
@@ -97,6 +109,14 @@ final class SpeculativeState {
   private long fencedIndex;
   private int queuedFencedWriteCount;
   private long pendingReadBytes;
+
+  /** Every call's record up to this index is in {@link #pendingByRequestId}. */
+  private long lastIndexedIndex;
+
+  private long lastPrefetchedIndex;
+
+  /** Keeps the compiler from removing the loads of {@link #prefetchRecords}. */
+  long prefetchedSum;
 
   SpeculativeState(StateResources resources, CommittedState committed, PrimaryLog log) {
     this.loop = resources.loop;
@@ -194,12 +214,35 @@ final class SpeculativeState {
 
   /** For an idempotency key, the record may have another sequence, and so other content. */
   @Nullable PendingRecord findPendingRecord(Request request) {
+    if (request.sequence() <= pendingOrderedSequences.get(request.clientId())) {
+      indexAllRecords();
+    }
+    if (pendingByRequestId.getSize() == 0) {
+      return null;
+    }
     int hash = hashRequestId(request, request.sequence());
     PendingRecord pending = pendingByRequestId.findFirst(hash);
     while (pending != null && (pending.hash != hash || !pending.hasRequestId(request))) {
       pending = pending.next;
     }
     return pending;
+  }
+
+  private void indexAllRecords() {
+    for (PendingRecord pending : pendingRecords.reversed()) {
+      if (pending.index <= lastIndexedIndex) {
+        break;
+      }
+      if (pending.cause != null && !pending.indexed) {
+        indexRecord(pending);
+      }
+    }
+    lastIndexedIndex = log.getLastIndex();
+  }
+
+  private void indexRecord(PendingRecord pending) {
+    pending.indexed = true;
+    pendingByRequestId.addEntry(pending);
   }
 
   private int hashRequestId(Request request, long sequence) {
@@ -224,10 +267,34 @@ final class SpeculativeState {
 
   /** Returns the account for the request id of the oldest uncommitted record, at {@code index}. */
   MemoryAccount getAccount(long index) {
+    if (index > lastPrefetchedIndex && pendingRecords.size() >= PREFETCHED_RECORD_COUNT) {
+      prefetchRecords();
+    }
     PendingRecord pending = pendingRecords.peek();
-    return pending != null && pending.call != null && pending.record.getIndex() == index
+    return pending != null && pending.call != null && pending.index == index
         ? pending.call.getCaller().retained()
         : replicaAccount;
+  }
+
+  /**
+   * Under load, a call's objects have left the CPU's cache when its record commits. In this short
+   * loop the misses of several calls overlap.
+   */
+  private void prefetchRecords() {
+    Iterator<PendingRecord> records = pendingRecords.iterator();
+    long sum = 0;
+    for (int count = 0; count < PREFETCHED_RECORD_COUNT; count++) {
+      PendingRecord pending = records.next();
+      lastPrefetchedIndex = pending.index;
+      if (pending.call != null) {
+        Request request = pending.call.getRequest();
+        sum +=
+            request.sequence()
+                + (request.operation() instanceof Mutation.Put ? 1 : 0)
+                + (pending.result instanceof Result.Written ? 1 : 0);
+      }
+    }
+    prefetchedSum += sum + leases.prefetchChanges(lastPrefetchedIndex);
   }
 
   void addEffect(Effect effect) {
@@ -304,10 +371,11 @@ final class SpeculativeState {
             result,
             hashRequestId(request, sequence));
     pendingRecords.add(pending);
-    pendingByRequestId.addEntry(pending);
     pendingReadBytes += result instanceof Result.Written written ? written.estimateReadBytes() : 0;
     if (cause.ordered()) {
       pendingOrderedSequences.put(cause.clientId(), sequence);
+    } else {
+      indexRecord(pending);
     }
   }
 
@@ -332,11 +400,13 @@ final class SpeculativeState {
    */
   void completeRecord(long index, HoldAnnouncer announcer) {
     PendingRecord pending = pendingRecords.peek();
-    if (pending != null && pending.record.getIndex() == index) {
+    if (pending != null && pending.index == index) {
       pendingRecords.remove();
       RecordBody.Call cause = pending.cause;
-      if (cause != null) {
+      if (pending.indexed) {
         pendingByRequestId.removeEntry(pending);
+      }
+      if (cause != null) {
         pendingReadBytes -=
             pending.result instanceof Result.Written written ? written.estimateReadBytes() : 0;
         if (pendingOrderedSequences.get(cause.clientId()) == cause.sequence()) {
@@ -389,8 +459,12 @@ final class SpeculativeState {
     EffectReader reader =
         new EffectReader(
             new ByteReader(record.getBytes(), record.getSize() - effectBytes, effectBytes));
-    for (int i = 0; reader.readNext(); i++) {
-      if (Row.isKeyEffect(reader.getKind())) {
+    int readCount = 0;
+    for (int i = 0; i < effects.size(); i++) {
+      if (Row.isKeyEffect(effects.get(i).kind())) {
+        for (; readCount <= i; readCount++) {
+          reader.readNext();
+        }
         committed.rows.setUncommittedRow(
             new Key(effects.get(i).key()), Row.fromEffect(reader, record.getIndex()));
       } else {

@@ -52,7 +52,9 @@ final class TransactionChecker {
                 checkLease(Origins.toLeaseId(put.leaseId()), mutations, principal);
             case Mutation.Delete _, Mutation.Delay _ -> null;
             case Mutation.Increment increment -> checkIncrement(increment, conditions.size() + i);
-            case Mutation.Release release -> checkRelease(release, principal);
+            case Mutation.Release release ->
+                checkRelease(
+                    release, state.leases.findGrant(release.name(), release.token()), principal);
             case Mutation.Acquire acquire -> {
               Result leaseRefusal = checkLease(acquire.leaseId(), mutations, principal);
               yield leaseRefusal != null ? leaseRefusal : checkAcquire(acquire);
@@ -201,8 +203,8 @@ final class TransactionChecker {
         : Keys.formatKey(value);
   }
 
-  private @Nullable Result checkRelease(Mutation.Release release, String principal) {
-    Claim grant = state.leases.findGrant(release.name(), release.token());
+  /** {@code grant} is the live grant that {@code release} names. */
+  @Nullable Result checkRelease(Mutation.Release release, @Nullable Claim grant, String principal) {
     return grant == null
         ? Refusals.createStaleToken(state, release.name(), release.token(), Refusals.NO_CONDITION)
         : Refusals.checkOwner(grant.lease, principal);

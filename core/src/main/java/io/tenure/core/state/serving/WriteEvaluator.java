@@ -65,6 +65,7 @@ final class WriteEvaluator {
         Result refusal = checker.checkTransaction(List.of(), List.of(acquire), principal);
         yield refusal != null ? refusal : acquireLock(acquire, call);
       }
+      case Mutation.Release release -> releaseLock(release, principal);
       case Mutation mutation -> runTransaction(List.of(), List.of(mutation), call);
       case Operation.Transaction transaction when transaction.readsValues() ->
           runReadingTransaction(transaction, call);
@@ -145,6 +146,15 @@ final class WriteEvaluator {
     return counters == null
         ? createWritten(deletedCount, revoked)
         : new Result.Written(state.getNextIndex(), deletedCount, revoked, List.copyOf(counters), 0);
+  }
+
+  private Result releaseLock(Mutation.Release release, String principal) {
+    Claim grant = state.leases.findGrant(release.name(), release.token());
+    Result refusal = checker.checkRelease(release, grant, principal);
+    return refusal != null
+        ? refusal
+        : createWritten(
+            0, /* revoked= */ !releaseClaim(Objects.requireNonNull(grant), release.secret()));
   }
 
   private long incrementKey(Mutation.Increment increment) {
