@@ -46,6 +46,35 @@ public final class ByteReader {
   }
 
   public long readVarLong() {
+    int start = offset;
+    if (start < limit && array[start] >= 0) {
+      offset = start + 1;
+      return array[start];
+    }
+    if (limit - start > Long.BYTES) {
+      // An index, a time or a lease id has up to nine bytes, which are decoded without a loop.
+      long word = (long) ByteWriter.LITTLE_ENDIAN_LONG_VIEW.get(array, start);
+      long lastByteBits = ~word & ByteWriter.CONTINUATION_BITS;
+      if (lastByteBits != 0) {
+        offset = start + Long.numberOfTrailingZeros(lastByteBits) / Byte.SIZE + 1;
+        return joinGroups(word & (lastByteBits ^ (lastByteBits - 1)));
+      }
+      if (array[start + Long.BYTES] >= 0) {
+        offset = start + Long.BYTES + 1;
+        return joinGroups(word) | (long) array[start + Long.BYTES] << (7 * Long.BYTES);
+      }
+    }
+    return readVarLongByBytes();
+  }
+
+  /** Concatenates the lower seven bits of the bytes of {@code word}. */
+  private static long joinGroups(long word) {
+    long pairs = (word & 0x007F007F007F007FL) | (word & 0x7F007F007F007F00L) >>> 1;
+    long quads = (pairs & 0x00003FFF00003FFFL) | (pairs & 0x3FFF00003FFF0000L) >>> 2;
+    return (quads & 0x000000000FFFFFFFL) | (quads & 0x0FFFFFFF00000000L) >>> 4;
+  }
+
+  private long readVarLongByBytes() {
     long value = 0;
     for (int shift = 0; shift < Long.SIZE; shift += 7) {
       byte next = array[advance(1)];

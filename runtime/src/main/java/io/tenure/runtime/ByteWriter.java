@@ -20,6 +20,12 @@ public final class ByteWriter {
   static final VarHandle LONG_VIEW =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
+  static final VarHandle LITTLE_ENDIAN_LONG_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  /** In each byte of a variable-length integer, the bit that says that another byte follows. */
+  static final long CONTINUATION_BITS = 0x8080808080808080L;
+
   private byte[] array;
   private int size;
 
@@ -60,12 +66,23 @@ public final class ByteWriter {
   /** Writes seven bits per byte, least significant first. A negative value takes ten bytes. */
   public void writeVarLong(long value) {
     ensureRemaining(10);
-    long remainder = value;
-    while ((remainder & ~0x7FL) != 0) {
-      array[size++] = (byte) (remainder | 0x80);
-      remainder >>>= 7;
+    if (value >>> 7 == 0) {
+      array[size++] = (byte) value;
+      return;
     }
-    array[size++] = (byte) remainder;
+    int byteCount = (Long.SIZE + 6 - Long.numberOfLeadingZeros(value)) / 7;
+    long word = splitGroups(value) | CONTINUATION_BITS;
+    LITTLE_ENDIAN_LONG_VIEW.set(array, size, word);
+    array[size + Long.BYTES] = (byte) (value >>> (7 * Long.BYTES) | 0x80);
+    size += byteCount;
+    array[size - 1] = (byte) (value >>> (7 * (byteCount - 1)));
+  }
+
+  /** Puts the lower 56 bits of {@code value} into the lower seven bits of each byte. */
+  private static long splitGroups(long value) {
+    long quads = (value & 0x000000000FFFFFFFL) | (value & 0x00FFFFFFF0000000L) << 4;
+    long pairs = (quads & 0x00003FFF00003FFFL) | (quads & 0x0FFFC0000FFFC000L) << 2;
+    return (pairs & 0x007F007F007F007FL) | (pairs & 0x3F803F803F803F80L) << 1;
   }
 
   /** Writes an integer that is not negative. */
