@@ -130,6 +130,27 @@ public final class ByteReader {
 
   /** Reads a list of at most {@code maxCount} elements. */
   public <T> List<T> readList(int maxCount, Function<ByteReader, T> decoder) {
+    int count = readCount(maxCount);
+    if (count <= 1) {
+      return count == 0 ? List.of() : List.of(decoder.apply(this));
+    }
+    List<T> elements = new ArrayList<>(count);
+    for (int i = 0; i < count; i++) {
+      elements.add(decoder.apply(this));
+    }
+    return Collections.unmodifiableList(elements);
+  }
+
+  /** Reads at most {@code maxCount} values. */
+  public long[] readVarLongs(int maxCount) {
+    long[] values = new long[readCount(maxCount)];
+    for (int i = 0; i < values.length; i++) {
+      values[i] = readVarLong();
+    }
+    return values;
+  }
+
+  private int readCount(int maxCount) {
     int count = readVarInt();
     if (count > maxCount) {
       throw new MalformedDataException(
@@ -139,14 +160,7 @@ public final class ByteReader {
       throw new MalformedDataException(
           "list of %d elements exceeds the remaining %d bytes".formatted(count, getRemaining()));
     }
-    if (count <= 1) {
-      return count == 0 ? List.of() : List.of(decoder.apply(this));
-    }
-    List<T> elements = new ArrayList<>(count);
-    for (int i = 0; i < count; i++) {
-      elements.add(decoder.apply(this));
-    }
-    return Collections.unmodifiableList(elements);
+    return count;
   }
 
   /** Returns a reader of the next structure, and skips it. Its unread fields are ignored. */

@@ -85,6 +85,14 @@ public final class ByteWriter {
     return (pairs & 0x007F007F007F007FL) | (pairs & 0x3F803F803F803F80L) << 1;
   }
 
+  /** Writes a count and the values. */
+  public void writeVarLongs(long[] values) {
+    writeVarInt(values.length);
+    for (long value : values) {
+      writeVarLong(value);
+    }
+  }
+
   /** Writes an integer that is not negative. */
   public void writeVarInt(int value) {
     writeVarLong(value);

@@ -32,7 +32,7 @@ enum CallKind {
           Operation.RevokeLease _,
           Operation.CancelWait _ ->
           WRITE;
-      case Operation.RenewLease _, Operation.AwaitGrant _, Operation.CheckToken _ -> HOLD;
+      case Operation.Renewal _, Operation.AwaitGrant _, Operation.CheckToken _ -> HOLD;
     };
   }
 }

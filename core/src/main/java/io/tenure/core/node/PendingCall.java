@@ -76,6 +76,8 @@ final class PendingCall implements ClientCall {
                 ? OVERHEAD_BYTES
                 : Credit.CALL_OVERHEAD_BYTES;
       }
+    } else if (operation instanceof Operation.RenewLeases renew) {
+      byteCount = renew.leaseIds().length * Credit.CALL_OVERHEAD_BYTES;
     } else if (operation instanceof Operation.Scan scan) {
       byteCount = scan.otherPartitions().size() * SCAN_PART_BYTES;
     }

@@ -127,7 +127,7 @@ final class TrafficSampler {
         transaction.readKeys().forEach(key -> countName(Kind.KEY, key, weight));
       }
       case Operation.GrantLease _,
-          Operation.RenewLease _,
+          Operation.Renewal _,
           Operation.RevokeLease _,
           Operation.ShowLease _,
           Operation.ShowTraffic _ -> {}

@@ -58,7 +58,7 @@ public final class OperationAuthorizer {
     } else if (operation instanceof Operation.ListLocks list) {
       return isSnapshotPage(list.prefix()) ? null : checkLockRead(list.prefix());
     } else if (operation instanceof Operation.GrantLease
-        || operation instanceof Operation.RenewLease
+        || operation instanceof Operation.Renewal
         || operation instanceof Operation.RevokeLease) {
       return principal.hasPermissionOnAnyKey(Permission.LOCK)
               || principal.hasPermissionOnAnyKey(Permission.WRITE)

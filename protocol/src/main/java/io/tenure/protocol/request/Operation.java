@@ -25,7 +25,7 @@ public sealed interface Operation
         Operation.Transaction,
         Operation.ClaimNext,
         Operation.GrantLease,
-        Operation.RenewLease,
+        Operation.Renewal,
         Operation.RevokeLease,
         Operation.ShowLease,
         Operation.AwaitGrant,
@@ -71,7 +71,7 @@ public sealed interface Operation
 
   /** Returns whether this operation keeps or ends a hold. */
   default boolean isUrgent() {
-    return this instanceof RenewLease
+    return this instanceof Renewal
         || this instanceof RevokeLease
         || this instanceof CancelWait
         || this instanceof Mutation.Release;
@@ -109,6 +109,7 @@ public sealed interface Operation
                   : new ClaimNext.DeadLetter(reader.readVarInt(), reader.readBytes()));
       case GrantLease.TYPE -> new GrantLease(reader.readVarLong(), ReleaseSecret.decode(reader));
       case RenewLease.TYPE -> new RenewLease(reader.readVarLong());
+      case RenewLeases.TYPE -> RenewLeases.decodeFields(reader);
       case RevokeLease.TYPE ->
           new RevokeLease(reader.readVarLong(), reader.readBoolean(), ReleaseSecret.decode(reader));
       case ShowLease.TYPE -> new ShowLease(reader.readVarLong());
@@ -477,17 +478,44 @@ public sealed interface Operation
     }
   }
 
+  /** An operation that only moves deadlines of leases. R22 does not apply to it. */
+  sealed interface Renewal extends Operation {}
+
   /**
    * Moves a lease's deadline to one period from now. Gets {@link Result.LeaseGranted}, or {@code
    * LEASE_NOT_FOUND} if it has ended or is revoked.
    */
-  record RenewLease(long leaseId) implements Operation {
+  record RenewLease(long leaseId) implements Renewal {
     static final int TYPE = 8;
 
     @Override
     public void encode(ByteWriter writer) {
       writer.writeByte(TYPE);
       writer.writeVarLong(leaseId);
+    }
+  }
+
+  /**
+   * Renews, in one record, each of {@code leaseIds} that {@link RenewLease} would renew. Gets
+   * {@link Result.LeasesRenewed}.
+   */
+  record RenewLeases(long[] leaseIds) implements Renewal {
+    public static final int MAX_LEASE_COUNT = 512;
+    static final int TYPE = 40;
+
+    @Override
+    public String findLevel3Feature() {
+      return "a batch of renewals";
+    }
+
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeByte(TYPE);
+      writer.writeVarLongs(leaseIds);
+    }
+
+    private static RenewLeases decodeFields(ByteReader reader) {
+      return new RenewLeases(reader.readVarLongs(MAX_LEASE_COUNT));
     }
   }
 

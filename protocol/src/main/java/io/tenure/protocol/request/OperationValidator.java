@@ -75,6 +75,12 @@ public final class OperationValidator {
       checkGrant(check.name(), check.token());
     } else if (operation instanceof Operation.RenewLease renew) {
       checkLease(renew.leaseId());
+    } else if (operation instanceof Operation.RenewLeases renew) {
+      Limits.checkRange(
+          "lease count", renew.leaseIds().length, 1, Operation.RenewLeases.MAX_LEASE_COUNT);
+      for (long leaseId : renew.leaseIds()) {
+        checkLease(leaseId);
+      }
     } else if (operation instanceof Operation.GrantLease grant) {
       checkPeriod(grant.periodMillis());
     } else if (operation instanceof Operation.RevokeLease revoke) {

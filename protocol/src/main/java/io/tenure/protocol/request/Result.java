@@ -63,6 +63,8 @@ public sealed interface Result {
       case KeyPages.TYPE -> new KeyPages(reader.readStructures(KeyPage::decodeFields));
       case LeaseGranted.TYPE ->
           new LeaseGranted(reader.readVarLong(), reader.readVarLong(), reader.readVarLong());
+      case LeasesRenewed.TYPE ->
+          new LeasesRenewed(reader.readVarLongs(Operation.RenewLeases.MAX_LEASE_COUNT));
       case LeaseStatus.TYPE ->
           new LeaseStatus(
               reader.readVarLong(),
@@ -481,6 +483,21 @@ public sealed interface Result {
       writer.writeVarLong(leaseId);
       writer.writeVarLong(periodMillis);
       writer.writeVarLong(remainingMillis);
+    }
+  }
+
+  /**
+   * The answer to {@link Operation.RenewLeases}. It is stored as {@link Written}.
+   *
+   * @param remainingMillis for each lease as in {@link LeaseGranted}, and 0 if it was not renewed
+   */
+  record LeasesRenewed(long[] remainingMillis) implements Result {
+    static final int TYPE = 30;
+
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeByte(TYPE);
+      writer.writeVarLongs(remainingMillis);
     }
   }
 

@@ -167,7 +167,7 @@ public final class Call {
     this.longPoll = operation.isLongPoll();
     this.ordered =
         write
-            && !(operation instanceof Operation.RenewLease)
+            && !(operation instanceof Operation.Renewal)
             && !(operation instanceof Operation.ClaimNext);
     this.priority = priority;
     this.timeoutNanos = timeoutNanos;
@@ -210,7 +210,7 @@ public final class Call {
   }
 
   boolean isRenewal() {
-    return operation instanceof Operation.RenewLease;
+    return operation instanceof Operation.Renewal;
   }
 
   /** Returns whether an attempt has taken effect or still can, for all the client knows. */

@@ -41,7 +41,7 @@ public final class Lease extends MetadataRow<Lease> {
 
   public long committedDeadlineIndex;
 
-  boolean committedRevoked;
+  public boolean committedRevoked;
 
   // The position in the DeadlineQueue.
   @Nullable Lease earlier;

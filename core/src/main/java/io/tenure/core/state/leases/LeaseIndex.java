@@ -56,6 +56,15 @@ public sealed class LeaseIndex permits LeaseTable {
     return lease;
   }
 
+  /** Like {@link #findLease} for each id. In this short loop their cache misses overlap. */
+  public @Nullable Lease[] findLeases(long[] leaseIds) {
+    @Nullable Lease[] found = new Lease[leaseIds.length];
+    for (int i = 0; i < leaseIds.length; i++) {
+      found[i] = findLease(leaseIds[i]);
+    }
+    return found;
+  }
+
   /**
    * Returns whether {@code leaseField} names a lease that has ended, or that the committed records
    * do not keep past {@code timeMicros}.

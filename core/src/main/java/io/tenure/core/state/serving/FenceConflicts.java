@@ -64,7 +64,7 @@ final class FenceConflicts {
     Operation operation = request.operation();
     // A check that waited could close a cycle between two partitions' queues. A renewal changes
     // nothing that a write depends on, and a lease must not expire behind the queue.
-    if (operation instanceof Operation.CheckToken || operation instanceof Operation.RenewLease) {
+    if (operation instanceof Operation.CheckToken || operation instanceof Operation.Renewal) {
       return false;
     }
     return lockChangeCount > 0
@@ -92,7 +92,7 @@ final class FenceConflicts {
       // These list or remove a lease's keys, and any put or delete can change that set.
       case Operation.ShowLease _, Operation.RevokeLease _, Operation.CancelWait _ -> true;
       case Operation.GrantLease _,
-          Operation.RenewLease _,
+          Operation.Renewal _,
           Operation.AwaitGrant _,
           Operation.CheckToken _,
           Operation.ShowLock _,

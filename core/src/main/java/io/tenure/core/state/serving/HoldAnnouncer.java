@@ -55,9 +55,13 @@ final class HoldAnnouncer {
 
   private Result completeResult(ClientCall call, Result result, boolean statesPeriod) {
     if (result instanceof Result.Written written) {
-      return call.getRequest().operation() instanceof Operation.Transaction transaction
-          ? announceGrants(transaction, written, statesPeriod)
-          : written;
+      return switch (call.getRequest().operation()) {
+        case Operation.Transaction transaction ->
+            announceGrants(transaction, written, statesPeriod);
+        case Operation.RenewLeases renew ->
+            announceRenewals(renew, call.getPrincipal(), statesPeriod);
+        default -> written;
+      };
     }
     if (result instanceof Result.Claimed(ScanRow row, Result.LockGranted grant, long attempt)) {
       return new Result.Claimed(
@@ -214,6 +218,24 @@ final class HoldAnnouncer {
             written.readRows());
   }
 
+  /**
+   * The evaluation skipped the leases that had ended, were revoked or had another owner. Each of
+   * these is permanent and has committed by now, so every other lease was renewed.
+   */
+  private Result announceRenewals(
+      Operation.RenewLeases renew, String principal, boolean statesPeriod) {
+    @Nullable Lease[] leases = state.leases.findLeases(renew.leaseIds());
+    long[] remainingMillis = new long[leases.length];
+    long timeMicros = log.getTimeMicros();
+    for (int i = 0; i < leases.length; i++) {
+      Lease lease = leases[i];
+      if (lease != null && !lease.committedRevoked && lease.owner.equals(principal)) {
+        remainingMillis[i] = getRemainingMillis(lease, timeMicros, statesPeriod);
+      }
+    }
+    return new Result.LeasesRenewed(remainingMillis);
+  }
+
   /** Returns the time left of a grant without a wait, or 0 if it has ended or R7 forbids it. */
   private long getGrantMillis(byte[] name, long token, boolean statesPeriod) {
     Claim claim = state.leases.findGrant(name, token);
@@ -230,10 +252,11 @@ final class HoldAnnouncer {
   /** Reads the clock anew, because an acknowledgement may have raised it since the evaluation. */
   private long getRemainingMillis(long leaseId, boolean statesPeriod) {
     Lease lease = state.leases.findLease(leaseId);
-    if (lease == null) {
-      return 0;
-    }
-    long latestMicros = log.getTimeMicros() + PrimaryLog.MAX_STORED_LEAD_MICROS;
+    return lease == null ? 0 : getRemainingMillis(lease, log.getTimeMicros(), statesPeriod);
+  }
+
+  private long getRemainingMillis(Lease lease, long timeMicros, boolean statesPeriod) {
+    long latestMicros = timeMicros + PrimaryLog.MAX_STORED_LEAD_MICROS;
     long leftMillis =
         Math.max(0, (state.leases.getCommittedDueMicros(lease) - latestMicros) / 1000);
     // A lease on record ages lasts its period from its record, which followed the request's send.

@@ -10,6 +10,7 @@ import io.tenure.protocol.request.Condition;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -93,6 +94,8 @@ final class LeaseLifecycle {
       case Operation.CheckToken check -> lockNames.add(check.name());
       case Operation.ShowLock show -> lockNames.add(show.name());
       case Operation.RenewLease renew -> expireIfDue(renew.leaseId());
+      case Operation.RenewLeases renew ->
+          Arrays.stream(renew.leaseIds()).forEach(this::expireIfDue);
       case Mutation.Acquire acquire -> {
         expireIfDue(acquire.leaseId());
         lockNames.add(acquire.name());

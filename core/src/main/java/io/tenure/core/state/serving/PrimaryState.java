@@ -180,7 +180,7 @@ public final class PrimaryState {
       case Mutation _,
           Operation.Transaction _,
           Operation.GrantLease _,
-          Operation.RenewLease _,
+          Operation.Renewal _,
           Operation.RevokeLease _,
           Operation.CancelWait _ ->
           evaluateWrite(call, readKeys, fenceRefusal);

@@ -288,7 +288,7 @@ final class WriteAdmission {
           Operation.GrantLease _ ->
           true;
       case Mutation.Release _,
-          Operation.RenewLease _,
+          Operation.Renewal _,
           Operation.RevokeLease _,
           Operation.CancelWait _ ->
           false;
@@ -313,7 +313,7 @@ final class WriteAdmission {
           Mutation.Increment _,
           Mutation.Delay _,
           Mutation.Release _,
-          Operation.RenewLease _,
+          Operation.Renewal _,
           Operation.RevokeLease _,
           Operation.CancelWait _,
           Operation.Transaction _,

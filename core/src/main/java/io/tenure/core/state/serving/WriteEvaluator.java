@@ -72,6 +72,7 @@ final class WriteEvaluator {
       case Operation.Transaction transaction ->
           runTransaction(transaction.conditions(), transaction.mutations(), call);
       case Operation.RenewLease renew -> renewLease(renew.leaseId(), principal);
+      case Operation.RenewLeases renew -> renewLeases(renew.leaseIds(), principal);
       case Operation.GrantLease grant ->
           new Result.LeaseGranted(
               grantLease(grant.periodMillis(), false, call, grant.secret()),
@@ -252,10 +253,24 @@ final class WriteEvaluator {
     if (refusal != null) {
       return refusal;
     }
-    // Partition time never decreases along the log, so the deadline does not either.
+    addRenewal(lease);
+    return new Result.LeaseGranted(leaseId, lease.periodMillis, 0);
+  }
+
+  /** {@link HoldAnnouncer} tells from the committed leases which of them were renewed. */
+  private Result renewLeases(long[] leaseIds, String principal) {
+    for (Lease lease : state.leases.findLeases(leaseIds)) {
+      if (lease != null && !lease.revoked && lease.owner.equals(principal)) {
+        addRenewal(lease);
+      }
+    }
+    return createWritten(0, false);
+  }
+
+  /** Partition time never decreases along the log, so the deadline does not either. */
+  private void addRenewal(Lease lease) {
     state.addEffect(
         lease.createEffect(EffectKind.LEASE_RENEW, computeDeadline(lease.periodMillis)));
-    return new Result.LeaseGranted(leaseId, lease.periodMillis, 0);
   }
 
   private Result revokeLease(Operation.RevokeLease revoke, ClientCall call) {

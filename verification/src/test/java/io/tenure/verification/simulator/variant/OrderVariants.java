@@ -54,11 +54,11 @@ final class OrderVariants {
                 "Release bypasses its holder's writes",
                 "WriteOrderTest.releasesLockAfterItsHoldersRefusedWrites")
             .replaceSource(
-                CALL, "!(operation instanceof Operation.RenewLease)", "!operation.isUrgent()"),
+                CALL, "!(operation instanceof Operation.Renewal)", "!operation.isUrgent()"),
         new BrokenVariant(
                 "Renewal waits for earlier writes",
                 "WriteOrderTest.renewsLeaseWhileAnEarlierWriteIsRetried")
-            .replaceSource(CALL, "!(operation instanceof Operation.RenewLease)", "true"),
+            .replaceSource(CALL, "!(operation instanceof Operation.Renewal)", "true"),
         new BrokenVariant(
                 "Write bypasses the unstarted calls of a batch",
                 "WriteOrderTest.ordersWritesAfterBatchesThatExceedTheirWindow")
