@@ -58,6 +58,8 @@ public final class ClientEngine {
   private final CompletableFuture<Void> connected = new CompletableFuture<>();
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private @Nullable Bootstrap bootstrap;
+  private @Nullable RenewalScheduler renewalScheduler;
+  private @Nullable RenewalBatcher renewalBatcher;
   private @Nullable CallDispatcher dispatcher;
   private @Nullable ResponseHandler responses;
 
@@ -260,6 +262,20 @@ public final class ClientEngine {
     return counters;
   }
 
+  public RenewalScheduler getRenewalScheduler() {
+    if (renewalScheduler == null) {
+      renewalScheduler = new RenewalScheduler(loop);
+    }
+    return renewalScheduler;
+  }
+
+  public RenewalBatcher getRenewalBatcher() {
+    if (renewalBatcher == null) {
+      renewalBatcher = new RenewalBatcher(this, loop);
+    }
+    return renewalBatcher;
+  }
+
   public BatchQueue getBatches() {
     return batches;
   }
@@ -360,6 +376,9 @@ public final class ClientEngine {
           List<Runnable> listeners = List.copyOf(closeListeners);
           closeListeners.clear();
           listeners.forEach(Runnable::run);
+          if (renewalScheduler != null) {
+            renewalScheduler.closeLeases();
+          }
           drainIfReady();
         });
     return closed.copy();

@@ -51,7 +51,6 @@ import io.tenure.client.internal.keys.KeyScan;
 import io.tenure.client.internal.keys.OrderedPrefixDeletion;
 import io.tenure.client.internal.keys.TransactionBuilder;
 import io.tenure.client.internal.keys.Writes;
-import io.tenure.client.internal.link.Call;
 import io.tenure.client.internal.support.Futures;
 import io.tenure.client.internal.support.Operations;
 import io.tenure.client.internal.support.SharedRuntimes;
@@ -548,18 +547,19 @@ final class DefaultClient implements TenureClient {
 
   /** A renewal is exempt from admission, and passes the calls that wait for the event loop. */
   private CompletableFuture<Void> submitRenewal(long leaseId) {
-    Operation renewal = new Operation.RenewLease(leaseId);
-    int partition = invoker.validateOperation(renewal);
+    invoker.validateOperation(new Operation.RenewLease(leaseId));
     CompletableFuture<Void> future = new CompletableFuture<>();
     engine
         .getLoop()
         .execute(
             () ->
-                engine.startCall(
-                    partition,
-                    renewal,
-                    Call.Priority.URGENT,
-                    result -> Futures.completeWithResult(future, result, Results::toVoid)));
+                engine
+                    .getRenewalBatcher()
+                    .startRenewal(
+                        leaseId,
+                        engine.getCallTimeoutNanos(),
+                        (result, firstSendNanos) ->
+                            Futures.completeWithResult(future, result, Results::toVoid)));
     return future;
   }
 

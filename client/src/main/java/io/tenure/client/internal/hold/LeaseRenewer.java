@@ -4,6 +4,8 @@ import io.tenure.client.LeaseOptions;
 import io.tenure.client.OutcomeUnknownException;
 import io.tenure.client.TenureException;
 import io.tenure.client.internal.call.ClientEngine;
+import io.tenure.client.internal.call.RenewalBatcher.Renewal;
+import io.tenure.client.internal.call.RenewalScheduler;
 import io.tenure.client.internal.link.Call;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.LeaseIds;
@@ -26,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The deadline ends the lease only once a hold depends on it. A lock waiter's lease is renewed
  * until the server refuses.
  */
-final class LeaseRenewer {
+final class LeaseRenewer extends RenewalScheduler.Entry {
   /**
    * The loss timer runs this early, so that its latency does not delay the report past the
    * deadline.
@@ -43,9 +45,8 @@ final class LeaseRenewer {
   private final List<LocalHold> holds = new ArrayList<>(1);
 
   /** The scheduled renewals that have no result yet. */
-  private final List<Call> pendingRenewals = new ArrayList<>(0);
+  private final List<Renewal> pendingRenewals = new ArrayList<>();
 
-  private final Runnable closeListener = this::closeLease;
   private final ReleaseSecret secret;
   private volatile long lastSendNanos;
   private long deadlineNanos;
@@ -67,7 +68,8 @@ final class LeaseRenewer {
 
   private boolean renewing;
   private boolean ended;
-  private @Nullable ScheduledTask renewalTimer;
+
+  /** Null while the next renewal, which sets it if necessary, precedes the loss. */
   private @Nullable ScheduledTask lossTimer;
 
   /** Creates the renewer of a new lease, whose first reply goes to {@link #setTimeLeft}. */
@@ -182,15 +184,15 @@ final class LeaseRenewer {
   void startRenewing() {
     if (!renewing && !ended) {
       renewing = true;
-      engine.addCloseListener(closeListener);
+
       scheduleNextRenewal(0);
     }
   }
 
   void stopRenewing() {
     renewing = false;
-    engine.removeCloseListener(closeListener);
-    cancelTimer(renewalTimer);
+    engine.getRenewalScheduler().cancelRenewal(this);
+    scheduleLoss();
   }
 
   /**
@@ -202,12 +204,11 @@ final class LeaseRenewer {
       ended = true;
       endNanos = loop.getNanos();
       stopRenewing();
-      pendingRenewals.forEach(this::abandonCall);
-      cancelTimer(lossTimer);
+      pendingRenewals.forEach(Renewal::abandon);
       if (!holds.isEmpty() && holds.get(0).isReleasedBeforeLoss()) {
         holds.forEach(LocalHold::markReleased);
       }
-      List.copyOf(holds).forEach(LocalHold::markLost);
+      copyHolds().forEach(LocalHold::markLost);
     }
   }
 
@@ -282,63 +283,81 @@ final class LeaseRenewer {
     }
   }
 
-  /** The local deadline is at 88% of the period, so the lease survives a stall of 62%. */
-  private long drawIntervalNanos() {
-    return (long) (periodNanos * loop.getRandom().nextDouble(0.22, 0.26)) - startDelayNanos;
+  /**
+   * A renewal follows the last one by 22 to 26% of the period. The local deadline is at 88%, so the
+   * lease survives a stall of 62%.
+   */
+  private long getEarliestRenewalNanos(long sendNanos) {
+    return sendNanos + periodNanos / 100 * 22 - startDelayNanos;
+  }
+
+  private long getRenewalWindowNanos() {
+    return periodNanos / 100 * 4;
   }
 
   private void scheduleNextRenewal(long minDelayNanos) {
-    scheduleRenewal(Math.max(minDelayNanos, lastSendNanos + drawIntervalNanos() - loop.getNanos()));
+    long earliestNanos = getEarliestRenewalNanos(lastSendNanos);
+    long latestNanos = earliestNanos + getRenewalWindowNanos();
+    if (minDelayNanos > 0) {
+      long nowNanos = loop.getNanos();
+      earliestNanos = Math.max(earliestNanos, nowNanos + minDelayNanos * 4 / 5);
+      latestNanos = Math.max(latestNanos, nowNanos + minDelayNanos);
+    }
+    scheduleRenewal(earliestNanos, latestNanos);
   }
 
-  private void scheduleRenewal(long delayNanos) {
-    cancelTimer(renewalTimer);
-    renewalTimer = loop.schedule(delayNanos, this::renewOnSchedule);
+  private void scheduleRenewal(long earliestNanos, long latestNanos) {
+    engine.getRenewalScheduler().scheduleRenewal(this, earliestNanos, latestNanos);
+    scheduleLoss();
   }
 
   /** Does not wait for the previous reply, or the delays of two renewals would add up. */
-  private void renewOnSchedule() {
-    scheduleRenewal(drawIntervalNanos());
+  @Override
+  protected void renewOnSchedule() {
+    long nowNanos = loop.getNanos();
+    if (!holds.isEmpty() && nowNanos >= lossNanos) {
+      endLease();
+      return;
+    }
+    long earliestNanos = getEarliestRenewalNanos(nowNanos);
+    scheduleRenewal(earliestNanos, earliestNanos + getRenewalWindowNanos());
     // A renewal that still waits for a primary would state less time than this one.
-    pendingRenewals.stream()
-        .filter(call -> call.state != Call.State.SENT)
-        .forEach(this::abandonCall);
+    for (Renewal pending : pendingRenewals) {
+      if (!pending.isSent()) {
+        pending.abandon();
+      }
+    }
     pendingRenewals.add(sendRenewal(this::handleScheduledResult));
   }
 
   private void handleScheduledResult(Result result) {
-    pendingRenewals.removeIf(call -> call.state == Call.State.COMPLETE);
+    pendingRenewals.removeIf(Renewal::isComplete);
     if (renewing && pendingRenewals.isEmpty()) {
       scheduleNextRenewal(result instanceof Result.LeaseGranted ? 0 : RETRY_DELAY_NANOS);
     }
   }
 
-  /** Has {@code call} time out without another attempt. */
-  private void abandonCall(Call call) {
-    call.deadlineNanos = Math.min(call.deadlineNanos, loop.getNanos());
-  }
-
-  private Call sendRenewal(Consumer<Result> callback) {
+  private Renewal sendRenewal(Consumer<Result> callback) {
     // The user's call timeout does not apply: a renewal is useful until the deadline, which an
     // unanswered one may still extend.
     long timeoutNanos =
         Math.min(periodNanos, TimeUnit.MILLISECONDS.toNanos(Limits.MAX_CALL_TIMEOUT_MILLIS));
     if (!holds.isEmpty()) {
       long latestDeadlineNanos = deadlineNanos;
-      for (Call pending : pendingRenewals) {
-        if (pending.state == Call.State.SENT) {
+      for (Renewal pending : pendingRenewals) {
+        if (pending.isSent()) {
           latestDeadlineNanos =
               Math.max(
-                  latestDeadlineNanos, pending.firstSendNanos + Limits.discountSlew(periodNanos));
+                  latestDeadlineNanos,
+                  pending.getFirstSendNanos() + Limits.discountSlew(periodNanos));
         }
       }
       timeoutNanos = Math.min(timeoutNanos, latestDeadlineNanos - loop.getNanos());
     }
-    Call renewalCall =
-        new Call(
-            LeaseIds.getPartition(leaseId),
-            new Operation.RenewLease(leaseId),
-            Call.Priority.URGENT,
+    return engine
+        .getRenewalBatcher()
+        .startRenewal(
+            leaseId,
             timeoutNanos,
             (result, firstSendNanos) -> {
               if (result instanceof Result.LeaseGranted renewal) {
@@ -349,8 +368,6 @@ final class LeaseRenewer {
               }
               callback.accept(result);
             });
-    engine.startCall(renewalCall);
-    return renewalCall;
   }
 
   /** Counts the time left that a reply states from the first send of its call (R13, R21). */
@@ -361,17 +378,27 @@ final class LeaseRenewer {
           Math.min(engine.getRuntime().lossExecutor().getStartDelayNanos(), periodNanos / 8);
       long remainingNanos = TimeUnit.MILLISECONDS.toNanos(remainingMillis);
       deadlineNanos = Math.max(deadlineNanos, firstSendNanos + Limits.discountSlew(remainingNanos));
-      List.copyOf(holds).forEach(hold -> hold.extendDeadline(deadlineNanos));
+      copyHolds().forEach(hold -> hold.extendDeadline(deadlineNanos));
       scheduleLoss();
     }
   }
 
   private void scheduleLoss() {
-    cancelTimer(lossTimer);
+    if (lossTimer != null) {
+      lossTimer.cancel();
+      lossTimer = null;
+    }
     if (!ended && !holds.isEmpty()) {
       lossNanos = getDeadlineNanos() - LOSS_MARGIN_NANOS - startDelayNanos;
-      lossTimer = loop.schedule(lossNanos - loop.getNanos(), this::endLease);
+      if (lossNanos < getRenewalNanos()) {
+        lossTimer = loop.schedule(lossNanos - loop.getNanos(), this::endLease);
+      }
     }
+  }
+
+  /** A hold that ends removes itself. */
+  private List<LocalHold> copyHolds() {
+    return holds.size() == 1 ? List.of(holds.get(0)) : List.copyOf(holds);
   }
 
   /**
@@ -379,7 +406,8 @@ final class LeaseRenewer {
    * callbacks have returned. If they outlast the deadline or the call timeout, the lease is left to
    * expire.
    */
-  private void closeLease() {
+  @Override
+  protected void closeLease() {
     if (holds.isEmpty()) {
       return;
     }
@@ -399,12 +427,6 @@ final class LeaseRenewer {
             finished.complete(true);
           });
       engine.delayClose(finished);
-    }
-  }
-
-  private static void cancelTimer(@Nullable ScheduledTask timer) {
-    if (timer != null) {
-      timer.cancel();
     }
   }
 }

@@ -41,12 +41,12 @@ public final class LockHold extends LocalHold implements Lock {
    */
   void deliverHold(LockOptions options, Predicate<Lock> receiver) {
     heldLocks.put(grant, this);
-    renewer.addHold(this);
     if (sharedLease == null && options.getLeaseOptions().isRenewed()) {
       renewer.startRenewing();
     } else if (sharedLease == null) {
       renewer.stopRenewing();
     }
+    renewer.addHold(this);
     if (!receiver.test(this)) {
       releaseInBackground();
     }

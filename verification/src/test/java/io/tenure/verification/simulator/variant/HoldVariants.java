@@ -31,7 +31,7 @@ final class HoldVariants {
             .replaceSource(
                 RENEWER,
                 "setTimeLeft(firstSendNanos, renewal.remainingMillis())",
-                "setTimeLeft(pendingRenewals.stream().mapToLong(call -> call.firstSendNanos).max()"
+                "setTimeLeft(pendingRenewals.stream().mapToLong(Renewal::getFirstSendNanos).max()"
                     + ".orElse(firstSendNanos), renewal.remainingMillis())"),
         new BrokenVariant(
                 "A token releases any hold", "HoldRulesTest.onlyRevokesWhenAnotherClientReleases")
@@ -98,7 +98,8 @@ final class HoldVariants {
         new BrokenVariant(
                 "A reply states the time left at its evaluation",
                 "HoldRulesTest.countsTheTimeLeftThatAFrozenPrimaryStates")
-            .replaceSource(ANNOUNCER, "= log.getTimeMicros() +", "= state.getTimeMicros() +"),
+            .replaceSource(
+                ANNOUNCER, "latestMicros = timeMicros +", "latestMicros = state.getTimeMicros() +"),
         new BrokenVariant(
                 "A cancellation is not repeated",
                 "HoldRulesTest.leavesTheQueueAfterAnOutageThatOutlastsTheCallTimeout")
