@@ -12,7 +12,6 @@ import io.tenure.client.internal.route.IdleMapFollower;
 import io.tenure.client.internal.route.RouteTable;
 import io.tenure.client.internal.support.ClientCounters;
 import io.tenure.client.internal.support.ClientRuntime;
-import io.tenure.client.internal.support.Futures;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.channel.ChannelProvider;
 import io.tenure.protocol.map.RouteNotice;
@@ -218,12 +217,7 @@ public final class ClientEngine {
    * Returns a future for user code that follows {@code source} on a callback thread. Thread-safe.
    */
   public <T extends @Nullable Object> CompletableFuture<T> publish(CompletableFuture<T> source) {
-    CompletableFuture<T> target = new CompletableFuture<>();
-    Futures.addCallbacks(
-        source,
-        value -> runCallback(() -> target.complete(value)),
-        failure -> runCallback(() -> target.completeExceptionally(failure)));
-    return target;
+    return new Publication<>(this, source).start();
   }
 
   /**
@@ -232,26 +226,7 @@ public final class ClientEngine {
    */
   public <T> CompletableFuture<T> publish(
       CompletableFuture<T> source, Function<T, CompletableFuture<Void>> disposer) {
-    CompletableFuture<T> target = new CompletableFuture<>();
-    // This runs within the user's cancellation, so that the user's next call follows the disposal.
-    var unused =
-        target.whenComplete(
-            (delivered, failure) -> {
-              source.cancel(false);
-              Futures.addCallbacks(
-                  source,
-                  value -> {
-                    if (!value.equals(delivered)) {
-                      var unusedDisposal = disposer.apply(value);
-                    }
-                  },
-                  sourceFailure -> {});
-            });
-    Futures.addCallbacks(
-        source,
-        value -> runCallback(() -> target.complete(value)),
-        failure -> runCallback(() -> target.completeExceptionally(failure)));
-    return target;
+    return new Publication<>(this, source).start(disposer);
   }
 
   public ClientRuntime getRuntime() {

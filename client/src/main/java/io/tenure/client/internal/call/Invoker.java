@@ -12,6 +12,7 @@ import io.tenure.protocol.request.Result;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,8 @@ public final class Invoker {
   private final long backlogLimitBytes;
   private final ClientEngine engine;
   private final Predicate<Result> resultReserver = this::tryReserveResult;
+  private final BiFunction<@Nullable Object, @Nullable Throwable, Boolean> emptyTaskHandler =
+      createTaskHandler(0);
   private final int partitionCount;
 
   private final AtomicLong usage = new AtomicLong();
@@ -104,11 +107,18 @@ public final class Invoker {
   public <T extends @Nullable Object> CompletableFuture<T> submitTask(
       int byteCount, CompletableFuture<T> future, Runnable task) {
     if (admitCall(byteCount, future)) {
-      Futures.addCallbacks(
-          future, value -> releaseUsage(byteCount), failure -> releaseUsage(byteCount));
+      var unused = future.handle(byteCount == 0 ? emptyTaskHandler : createTaskHandler(byteCount));
       submissions.submitTask(task, byteCount);
     }
     return future;
+  }
+
+  private BiFunction<@Nullable Object, @Nullable Throwable, Boolean> createTaskHandler(
+      int byteCount) {
+    return (value, failure) -> {
+      releaseUsage(byteCount);
+      return true;
+    };
   }
 
   /** Reserves capacity, or fails {@code future} and returns false. */

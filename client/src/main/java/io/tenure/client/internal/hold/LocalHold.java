@@ -32,8 +32,8 @@ abstract class LocalHold implements Hold, TimedHold {
   /** Private, so that user code that synchronizes on the hold cannot block the event loop. */
   private final Object monitor = new Object();
 
-  private final List<Runnable> lossCallbacks = new ArrayList<>();
-  private final List<LongConsumer> renewalListeners = new ArrayList<>();
+  private List<Runnable> lossCallbacks = List.of();
+  private List<LongConsumer> renewalListeners = List.of();
   private long deadlineNanos;
   private boolean lost;
   private boolean lossReported;
@@ -87,7 +87,7 @@ abstract class LocalHold implements Hold, TimedHold {
         renewer.getLossCallbacks().startCallback(callback);
       } else if (!released) {
         engine.getRuntime().lossExecutor().addReservations(1);
-        lossCallbacks.add(callback);
+        lossCallbacks = addElement(lossCallbacks, callback);
       }
     }
   }
@@ -96,7 +96,7 @@ abstract class LocalHold implements Hold, TimedHold {
   public final void onRenewed(LongConsumer listener) {
     Objects.requireNonNull(listener, "listener");
     synchronized (monitor) {
-      renewalListeners.add(listener);
+      renewalListeners = addElement(renewalListeners, listener);
     }
   }
 
@@ -252,17 +252,20 @@ abstract class LocalHold implements Hold, TimedHold {
 
   final CompletableFuture<Void> startRelease() {
     CompletableFuture<Void> future = new CompletableFuture<>();
+    boolean awaited;
+    boolean first;
     synchronized (monitor) {
       // After a pause, the caller can see that the deadline has passed before the loss timer runs.
       if (engine.getLoop().getNanos() >= deadlineNanos) {
         forceLossReport();
       }
+      // The release of a lost hold only frees it sooner, so the caller does not wait for an
+      // unreachable server. A loss callback can start before the lease's other holds are marked as
+      // lost, and the release waits for that callback, which may be the caller.
+      awaited = !lost && suspensionCount == 0 && !renewer.isLossCallbackRunning();
+      first = markReleased();
     }
-    // The release of a lost hold only frees it sooner, so the caller does not wait for an
-    // unreachable server. A loss callback can start before the lease's other holds are marked as
-    // lost, and the release waits for that callback, which may be the caller.
-    boolean awaited = isHeld() && !renewer.isLossCallbackRunning();
-    if (markReleased()) {
+    if (first) {
       engine.submitInOrder(() -> sendRelease(future));
       if (awaited) {
         return future;
@@ -311,7 +314,14 @@ abstract class LocalHold implements Hold, TimedHold {
   private void clearLossCallbacks() {
     if (!lossCallbacks.isEmpty()) {
       engine.getRuntime().lossExecutor().addReservations(-lossCallbacks.size());
-      lossCallbacks.clear();
+      lossCallbacks = List.of();
     }
+  }
+
+  /** Most holds have no callback, and so need no list of their own. */
+  private static <T> List<T> addElement(List<T> elements, T element) {
+    List<T> extended = elements.isEmpty() ? new ArrayList<>(1) : elements;
+    extended.add(element);
+    return extended;
   }
 }

@@ -64,6 +64,7 @@ public final class LockAcquisition {
   private long startNanos;
   private boolean nameReserved;
   private boolean acquireInFlight;
+  private boolean watching;
   private @Nullable ScheduledTask waitTimer;
 
   /**
@@ -110,9 +111,9 @@ public final class LockAcquisition {
 
   public void start() {
     startNanos = loop.getNanos();
-    Futures.addCallbacks(
-        future, unused -> {}, failure -> engine.submitInOrder(this::withdrawClaim));
-    engine.abortOnClose(future, this::failAsClosed);
+    if (sharedLease != null || engine.isClosing()) {
+      watchForEnd();
+    }
     if (future.isDone()) {
       return;
     }
@@ -130,6 +131,19 @@ public final class LockAcquisition {
               .awaitEarlierCalls(name)
               .thenRun(() -> reservation.complete(reserveName(sharedLease)));
       sendAcquire();
+    }
+  }
+
+  /**
+   * Makes a cancellation or the client's close end a wait. An acquisition that only awaits its
+   * reply finds out about them when that arrives.
+   */
+  private void watchForEnd() {
+    if (!watching) {
+      watching = true;
+      Futures.addCallbacks(
+          future, unused -> {}, failure -> engine.submitInOrder(this::withdrawClaim));
+      engine.abortOnClose(future, this::failAsClosed);
     }
   }
 
@@ -209,6 +223,7 @@ public final class LockAcquisition {
       LeaseRenewer renewer =
           setCandidate(
               queued.leaseId(), queued.claimId(), firstSendNanos, queued.remainingMillis());
+      watchForEnd();
       if (!future.isDone()) {
         if (sharedLease == null) {
           renewer.startRenewing();
@@ -303,7 +318,10 @@ public final class LockAcquisition {
 
   /** Queues again, under a new lease unless the lease is the user's. */
   private void handleEndedClaim() {
-    if (sharedLease == null) {
+    watchForEnd();
+    if (future.isDone()) {
+      withdrawClaim();
+    } else if (sharedLease == null) {
       cancelCandidate();
       sendAcquire();
     } else if (sharedLease.renewer.isEnded()) {
@@ -352,6 +370,10 @@ public final class LockAcquisition {
   private void deliverLock(LeaseRenewer renewer, long token) {
     if (renewer.isEnded()) {
       handleEndedClaim();
+      return;
+    }
+    if (engine.isClosing()) {
+      failAsClosed();
       return;
     }
     candidate = null;
