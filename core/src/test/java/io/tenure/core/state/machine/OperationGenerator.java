@@ -10,6 +10,7 @@ import io.tenure.protocol.request.ReleaseSecret;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
 
 /**
  * Draws operations on a few keys and locks, mostly with versions, tokens and leases that are valid
@@ -24,7 +25,10 @@ record OperationGenerator(RandomGenerator random, ReferenceModel model) {
               random.nextBoolean() ? new byte[0] : drawKey(),
               random.nextInt(1, 12));
       case 1 -> new Operation.GrantLease(random.nextLong(1000, 2000), drawSecret());
-      case 2, 3 -> new Operation.RenewLease(drawLeaseId());
+      case 2 -> new Operation.RenewLease(drawLeaseId());
+      case 3 ->
+          new Operation.RenewLeases(
+              LongStream.generate(this::drawLeaseId).limit(random.nextInt(1, 4)).toArray());
       case 4 -> new Operation.RevokeLease(drawLeaseId(), random.nextBoolean(), drawSecret());
       case 5 -> new Operation.ShowLease(drawLeaseId());
       case 6, 7 -> {

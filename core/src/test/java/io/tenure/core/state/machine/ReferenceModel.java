@@ -12,6 +12,7 @@ import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.ReleaseSecret;
 import io.tenure.protocol.request.Result;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -95,6 +96,7 @@ final class ReferenceModel {
           lease.revoked() + " " + lease.keys().stream().map(StateFixture::toText).toList();
       // HoldStateTest checks the time left, which depends on the moment of the reply.
       case Result.LeaseGranted lease -> lease.leaseId() + " for " + lease.periodMillis();
+      case Result.LeasesRenewed _ -> "batch";
       case Result.LockGranted grant -> grant.leaseId() + " holds " + grant.token();
       case Result.Queued queued -> queued.leaseId() + " waits as " + queued.claimId();
       default -> result.toString();
@@ -141,11 +143,19 @@ final class ReferenceModel {
 
   /** Checks that what an expiry record names is due, and derives the consequences independently. */
   void applyExpiry(List<Effect> effects) {
-    if (effects.size() == 2 && effects.getFirst().kind() == EffectKind.LOCK_RELEASE) {
-      ModelClaim grant = findHolder(effects.getFirst().key()).orElseThrow();
-      assertThat(isProvisional(grant)).as("index %d replaces a provisional grant", index).isTrue();
-      claims.set(
-          claims.indexOf(grant), new ModelClaim(grant.name(), grant.leaseId(), index, grant.id()));
+    Optional<Effect> release =
+        effects.stream().filter(effect -> effect.kind() == EffectKind.LOCK_RELEASE).findFirst();
+    if (release.isPresent()) {
+      ModelClaim grant = findHolder(release.get().key()).orElseThrow();
+      assertThat(isProvisional(grant)).as("index %d ends a provisional grant", index).isTrue();
+      if (effects.getLast().kind() == EffectKind.LOCK_GRANT
+          && effects.getLast().leaseId() == grant.leaseId()) {
+        claims.set(
+            claims.indexOf(grant),
+            new ModelClaim(grant.name(), grant.leaseId(), index, grant.id()));
+      } else { // Its waiter has stayed absent.
+        releaseClaim(grant, leases.get(grant.leaseId()).secret());
+      }
       return;
     }
     for (Effect effect : effects) {
@@ -229,6 +239,10 @@ final class ReferenceModel {
       case Operation.GrantLease grant ->
           grantLease(grant.periodMillis(), false, grant.secret()) + " for " + grant.periodMillis();
       case Operation.RenewLease renew -> renewLease(renew.leaseId());
+      case Operation.RenewLeases renew -> {
+        Arrays.stream(renew.leaseIds()).forEach(this::renewLease);
+        yield "batch";
+      }
       case Operation.RevokeLease revoke -> revokeLease(revoke);
       case Operation.ShowLease show ->
           leases.containsKey(show.leaseId())
@@ -276,6 +290,7 @@ final class ReferenceModel {
       case Operation.CheckToken check -> Stream.of(getHolderLeaseId(check.name()));
       case Operation.ShowLock show -> Stream.of(getHolderLeaseId(show.name()));
       case Operation.RenewLease renew -> Stream.of(renew.leaseId());
+      case Operation.RenewLeases renew -> Arrays.stream(renew.leaseIds()).boxed();
       case Operation.RevokeLease revoke -> Stream.of(revoke.leaseId());
       case Operation.ShowLease show -> Stream.of(show.leaseId());
       case Operation.Transaction transaction ->

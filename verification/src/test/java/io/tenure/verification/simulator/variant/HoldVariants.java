@@ -34,6 +34,10 @@ final class HoldVariants {
                 "setTimeLeft(pendingRenewals.stream().mapToLong(Renewal::getFirstSendNanos).max()"
                     + ".orElse(firstSendNanos), renewal.remainingMillis())"),
         new BrokenVariant(
+                "A batch of renewals states the period of a revoked lease",
+                "BatchedRenewalTest.reportsTheLossOfOnlyTheRevokedLease")
+            .replaceSource(ANNOUNCER, "&& !lease.committedRevoked", ""),
+        new BrokenVariant(
                 "A token releases any hold", "HoldRulesTest.onlyRevokesWhenAnotherClientReleases")
             .replaceSource(
                 "core.state.serving.WriteEvaluator",
