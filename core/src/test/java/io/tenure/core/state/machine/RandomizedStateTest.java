@@ -14,6 +14,7 @@ import io.tenure.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +58,7 @@ final class RandomizedStateTest {
   private final Set<ClientCall> unansweredCalls = new LinkedHashSet<>();
   private final Map<Long, Long> digestsByIndex = new HashMap<>();
   private final Map<StateFixture, Long> checkpointedIndexes = new HashMap<>();
+  private final Set<Long> announcedTokens = new HashSet<>();
   private Simulation simulation;
   private RandomGenerator random;
   private StateFixture primary;
@@ -193,6 +195,10 @@ final class RandomizedStateTest {
   private void verifyResult(FakeCall call, int arrivalIndex, long arrivalMicros) {
     assertThat(unansweredCalls.remove(call)).as("call belongs to the serving primary").isTrue();
     Invocation invocation = invocations.get(new RequestId(call.getRequest()));
+    if (call.result instanceof Result.LockGranted grant
+        && !(invocation.operation instanceof Operation.CheckToken)) {
+      announcedTokens.add(grant.token());
+    }
     if (call.getRequest().attempt() < invocation.attemptCount && invocation.operation.isWrite()) {
       return;
     }
@@ -244,7 +250,7 @@ final class RandomizedStateTest {
             .createSuccessor(
                 record.getTimeMicros(), invocation == null ? "" : invocation.getPrincipal());
     if (invocation == null) {
-      model.applyExpiry(effects);
+      model.applyExpiry(effects, announcedTokens);
       entries.add(new LogEntry(record, model, null, null));
     } else {
       assertThat(invocation.complete)

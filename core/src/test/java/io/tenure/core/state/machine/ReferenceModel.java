@@ -142,18 +142,24 @@ final class ReferenceModel {
   }
 
   /** Checks that what an expiry record names is due, and derives the consequences independently. */
-  void applyExpiry(List<Effect> effects) {
+  void applyExpiry(List<Effect> effects, Set<Long> announcedTokens) {
     Optional<Effect> release =
         effects.stream().filter(effect -> effect.kind() == EffectKind.LOCK_RELEASE).findFirst();
     if (release.isPresent()) {
       ModelClaim grant = findHolder(release.get().key()).orElseThrow();
-      assertThat(isProvisional(grant)).as("index %d ends a provisional grant", index).isTrue();
       if (effects.getLast().kind() == EffectKind.LOCK_GRANT
           && effects.getLast().leaseId() == grant.leaseId()) {
+        assertThat(isProvisional(grant))
+            .as("index %d replaces a provisional grant", index)
+            .isTrue();
         claims.set(
             claims.indexOf(grant),
             new ModelClaim(grant.name(), grant.leaseId(), index, grant.id()));
-      } else { // Its waiter has stayed absent.
+      } else {
+        assertThat(grant.token())
+            .as("index %d withdraws an unannounced grant to a waiter", index)
+            .isNotEqualTo(grant.id())
+            .isNotIn(announcedTokens);
         releaseClaim(grant, leases.get(grant.leaseId()).secret());
       }
       return;
