@@ -41,6 +41,8 @@ public final class Counters {
     GETS_RELAYED,
     /** Checks that this node's fenced writes sent to the locks of other partitions. */
     GRANT_CHECKS,
+    /** Checks at another node that one round trip did not decide, or not in time. */
+    GRANT_CHECK_FALLBACKS,
     /**
      * Attempts of fenced writes that were refused because their lock's partition did not answer.
      */

@@ -59,6 +59,10 @@ public final class FrameTypes {
   // Node and manager, besides MAP_UPDATE and ADMIN.
   public static final int MANAGER_LINK = 70;
 
+  // A fenced write's primary, and the members of its lock's partition.
+  public static final int GRANT_QUERY = 84;
+  public static final int GRANT_ANSWER = 85;
+
   // Manager and manager, and operator and manager.
   public static final int MANAGER_ENVELOPE = 90;
   public static final int GROUP_REQUEST = 91;

@@ -21,5 +21,7 @@ public enum Role {
   /** A client's channels through a node that acts as its gateway. */
   FORWARDING,
   /** A feed reader's stream through a node that acts as its gateway. */
-  FORWARDED_FEED
+  FORWARDED_FEED,
+  /** A node's checks of fences in other nodes' partitions (R18). */
+  GRANT_QUERY
 }

@@ -5,7 +5,6 @@ import io.tenure.core.NodeContext;
 import io.tenure.core.feed.WatchService;
 import io.tenure.core.manager.ManagerLink;
 import io.tenure.core.state.ClientCall;
-import io.tenure.core.state.GrantChecker;
 import io.tenure.core.state.PartitionState;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.Keys;
@@ -76,7 +75,7 @@ final class ClientGateway implements Acceptor.Service {
     this.traffic = new TrafficSampler(map.getPartitionCount(), context.loop().getNanos());
     this.primaryReader = new PrimaryReader(context, self, replicas);
     this.relay = new GetRelay(context, self, map, primaryReader);
-    this.grantChecks = new GrantChecks(context, map, new CheckRouter(self, map, primaryReader));
+    this.grantChecks = new GrantChecks(context, self, replicas, primaryReader);
     this.requestCounts = new long[map.getPartitionCount()];
   }
 
@@ -117,7 +116,7 @@ final class ClientGateway implements Acceptor.Service {
     return tickCount;
   }
 
-  GrantChecker getGrantChecker() {
+  GrantChecks getGrantChecker() {
     return grantChecks;
   }
 

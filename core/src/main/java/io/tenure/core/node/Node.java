@@ -218,6 +218,7 @@ public final class Node {
       started.replicas.start(acceptor);
       acceptor.addService(Role.CLIENT, started.gateway);
       acceptor.addService(Role.GATEWAY, new ChannelService(context.loop(), acceptor));
+      acceptor.addService(Role.GRANT_QUERY, started.gateway.getGrantChecker().getQueries());
       pendingServices.forEach(Node.this::addService);
       acceptor.addService(Role.FEED, RestoreGuard.guardService(map, started.feed));
       handleTick();

@@ -41,6 +41,9 @@ final class PrimaryReader {
 
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+  /** Any node may read from any other, so links that stayed open would grow with their square. */
+  private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
+
   /** A deadline that never passes. This node does not know the primary's clock. */
   private static final long NO_DEADLINE_MILLIS = Long.MAX_VALUE / 2;
 
@@ -135,7 +138,7 @@ final class PrimaryReader {
       }
     }
     for (PrimaryLink link : List.copyOf(linksByPrimary.values())) {
-      if (!map.isRunning(link.primary)
+      if ((!map.isRunning(link.primary) || nowNanos - link.lastSendNanos >= IDLE_TIMEOUT_NANOS)
           && readsBySequence.values().stream().noneMatch(read -> read.link == link)) {
         link.closeLink();
       }
@@ -167,6 +170,7 @@ final class PrimaryReader {
       PrimaryLink link =
           linksByPrimary.computeIfAbsent(
               Objects.requireNonNullElse(read.relay, config.primary()), PrimaryLink::new);
+      link.lastSendNanos = read.sendNanos;
       read.link = link;
       read.inFlight = true;
       link.connection.send(read.relay == null ? request : new RelayedGet(request));
@@ -228,6 +232,7 @@ final class PrimaryReader {
   private final class PrimaryLink implements ConnectionHandler {
     final Member primary;
     final Connection connection;
+    long lastSendNanos;
     long lastResponseNanos = Long.MIN_VALUE;
 
     PrimaryLink(Member primary) {

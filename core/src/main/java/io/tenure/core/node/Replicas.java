@@ -498,6 +498,14 @@ public final class Replicas implements CommittedLogs {
     return configs;
   }
 
+  public Peers getPeers() {
+    return peers;
+  }
+
+  @Nullable Replica findReplica(int partition) {
+    return partition < replicasByPartition.length ? replicasByPartition[partition] : null;
+  }
+
   private @Nullable Primary findServingPrimary(int partition) {
     Replica replica = replicasByPartition[partition];
     Primary primary = replica == null ? null : replica.getPrimary();

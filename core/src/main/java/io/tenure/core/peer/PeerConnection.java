@@ -128,6 +128,7 @@ final class PeerConnection implements ConnectionHandler {
       case FrameTypes.APPEND,
           FrameTypes.COMMIT_NOTICE,
           FrameTypes.PING,
+          FrameTypes.GRANT_QUERY,
           FrameTypes.DIGEST_CONFIRMATION ->
           true;
       default -> false;

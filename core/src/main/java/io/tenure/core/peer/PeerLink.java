@@ -294,6 +294,14 @@ public final class PeerLink implements FollowerLink {
     send(hasFeature(WireSupport.SHARED_CONNECTION) ? new DigestConfirmation(report) : report);
   }
 
+  boolean trySendGrantQuery(Message query) {
+    boolean accepted = established && hasFeature(WireSupport.GRANT_QUERIES) && isWritable();
+    if (accepted) {
+      send(query);
+    }
+    return accepted;
+  }
+
   private boolean hasFeature(long feature) {
     return connection != null && connection.hasFeature(feature);
   }
@@ -435,6 +443,7 @@ public final class PeerLink implements FollowerLink {
             .getReplica(acknowledgement.partition())
             .handleAcknowledgement(member, acknowledgement);
       }
+      case FrameTypes.GRANT_ANSWER -> peers.getGrantHandler().onAnswer(body);
       case FrameTypes.PONG -> handlePong(Pong.decode(body));
       case FrameTypes.DIGEST -> {
         DigestReport report = DigestReport.decode(body);

@@ -109,6 +109,7 @@ final class PeerSession implements PrimaryLink {
         DigestReport report = DigestReport.decode(body);
         peers.getReplica(report.partition()).confirmDigest(report);
       }
+      case FrameTypes.GRANT_QUERY -> peers.getGrantHandler().onQuery(member, body, this::send);
       case FrameTypes.PING -> {
         grantLease(Ping.decode(body));
         offerConnection();

@@ -15,12 +15,14 @@ import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.NodeInfo;
 import io.tenure.runtime.Connection;
 import io.tenure.runtime.ConnectionHandler;
+import io.tenure.runtime.Message;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +50,7 @@ public final class Peers implements FollowerLink.Pool {
   private final List<Runnable> throttledTasks = new ArrayList<>();
   private List<Member> reportedSuspects = List.of();
   private long lastPingSequence;
+  private @Nullable GrantFrameHandler grantHandler;
   private long lastAcceptSequence;
 
   public Peers(
@@ -91,6 +94,20 @@ public final class Peers implements FollowerLink.Pool {
   /** Returns whether this node's link to {@code member} moves to a connection from that peer. */
   boolean sharesConnectionOf(Member member) {
     return node.settings().sharePeerConnections && member.nodeId() < self.nodeId();
+  }
+
+  public void setGrantHandler(GrantFrameHandler handler) {
+    grantHandler = handler;
+  }
+
+  GrantFrameHandler getGrantHandler() {
+    return Objects.requireNonNull(grantHandler);
+  }
+
+  /** Sends {@code query} if {@code member} is a connected peer that can take it now (R18). */
+  public boolean trySendGrantQuery(Member member, Message query) {
+    PeerLink link = findLink(member);
+    return link != null && link.trySendGrantQuery(query);
   }
 
   public SilenceTimeout getTimeouts() {

@@ -82,6 +82,12 @@ public final class Membership {
     return proposal != null;
   }
 
+  /** Returns whether every required member is among {@code members} (R18). */
+  public boolean requiresOnly(List<Member> members) {
+    return members.containsAll(config.inSync())
+        && (proposal == null || members.containsAll(proposal.inSync()));
+  }
+
   boolean isHandingOver() {
     return proposal != null && !proposal.primary().equals(self);
   }

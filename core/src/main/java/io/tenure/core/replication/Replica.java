@@ -112,6 +112,10 @@ public final class Replica implements ReplicaLog.Listener {
     return highestEpoch;
   }
 
+  public long getHighestPrimaryEpoch() {
+    return highestPrimaryEpoch;
+  }
+
   public boolean isDivergent() {
     return divergence != null;
   }

@@ -46,6 +46,12 @@ public interface PartitionState {
   void handleCall(ClientCall call);
 
   /**
+   * Returns whether a check of {@code token} would succeed without waiting for any record, once the
+   * primary's role is confirmed (R18). Only called while serving.
+   */
+  boolean hasCurrentGrant(byte[] lockName, long token);
+
+  /**
    * Forgets uncommitted changes, cancels timers and returns the unanswered calls. The uncommitted
    * records may still be applied later.
    */

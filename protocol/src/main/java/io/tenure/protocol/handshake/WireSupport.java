@@ -17,11 +17,17 @@ public record WireSupport(int minVersion, int maxVersion, long features) {
   /** The feature of a node that replicates in both directions on one connection. */
   public static final long SHARED_CONNECTION = 1L << 5;
 
+  /** The feature of a node that answers grant queries on its replication connections. */
+  public static final long GRANT_QUERIES = 1L << 6;
+
   /** The feature of channels without a handshake, and of a gateway's samples of node clocks. */
   public static final long CHANNEL_START = 1L << 7;
 
   public static final WireSupport CURRENT =
-      new WireSupport(2, 2, THREAD_HEARTBEATS | COMMIT_NOTICES | SHARED_CONNECTION | CHANNEL_START);
+      new WireSupport(
+          2,
+          2,
+          THREAD_HEARTBEATS | COMMIT_NOTICES | SHARED_CONNECTION | GRANT_QUERIES | CHANNEL_START);
 
   /** Returns the highest version and the features that both ends support, or null. */
   public @Nullable WireSupport negotiateWith(WireSupport peer) {

@@ -31,7 +31,14 @@ public final class AccessPolicy {
   private static final Principal NODE =
       new Principal(
           "tenure:node",
-          Set.of(Role.CLIENT, Role.FEED, Role.REPLICATION, Role.TRANSFER, Role.NODE, Role.GATEWAY),
+          Set.of(
+              Role.CLIENT,
+              Role.FEED,
+              Role.REPLICATION,
+              Role.TRANSFER,
+              Role.NODE,
+              Role.GATEWAY,
+              Role.GRANT_QUERY),
           /* admin= */ true,
           /* metrics= */ true,
           Map.of());

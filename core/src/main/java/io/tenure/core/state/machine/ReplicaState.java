@@ -108,6 +108,12 @@ final class ReplicaState implements PartitionState {
   }
 
   @Override
+  public boolean hasCurrentGrant(byte[] lockName, long token) {
+    return Objects.requireNonNull(primary, "query to a replica that is not serving")
+        .hasCurrentGrant(lockName, token);
+  }
+
+  @Override
   public void handleCall(ClientCall call) {
     resources.prefetcher.prefetchPendingRows();
     Objects.requireNonNull(primary, "call to a replica that is not serving").handleCall(call);

@@ -42,12 +42,20 @@ final class LeaseReader {
     Claim grant = state.leases.findGrant(check.name(), check.token());
     // A committed grant's check waits for no other lock's records (R18).
     long observedIndex =
-        grant != null
-                && grant.index <= state.committed.header.appliedIndex
-                && state.leases.getCommittedDueMicros(grant.lease) > state.getTimeMicros()
-            ? grant.index
-            : state.getLeaseIndex();
+        grant != null && isCommittedAndLive(grant) ? grant.index : state.getLeaseIndex();
     responder.sendObservedResult(call, observedIndex, checkToken(check, grant));
+  }
+
+  boolean hasCurrentGrant(byte[] lockName, long token) {
+    Claim grant = state.leases.findGrant(lockName, token);
+    return grant != null
+        && grant.lease.deadlineMicros > state.readClock()
+        && isCommittedAndLive(grant);
+  }
+
+  private boolean isCommittedAndLive(Claim grant) {
+    return grant.index <= state.committed.header.appliedIndex
+        && state.leases.getCommittedDueMicros(grant.lease) > state.getTimeMicros();
   }
 
   void answerShowLock(ClientCall call, Operation.ShowLock show) {

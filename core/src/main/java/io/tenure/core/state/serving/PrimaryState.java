@@ -122,6 +122,10 @@ public final class PrimaryState {
     }
   }
 
+  public boolean hasCurrentGrant(byte[] lockName, long token) {
+    return leaseReader.hasCurrentGrant(lockName, token);
+  }
+
   /** Returns the account for the request id of the next record to apply, at {@code index}. */
   public MemoryAccount getAccount(long index) {
     return state.getAccount(index);

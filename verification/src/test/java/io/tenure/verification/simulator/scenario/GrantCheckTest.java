@@ -20,8 +20,7 @@ import org.junit.jupiter.api.Test;
 
 /** R18: when the answer of the lock's primary counts, and what happens without one. */
 class GrantCheckTest extends RemoteFence {
-  private final Predicate<SimulatedFrame> checks =
-      FrameRules.selectFrames(keyPrimary, lockPrimary, FrameTypes.REQUEST);
+  private final Predicate<SimulatedFrame> checks = selectChecks(keyPrimary, lockPrimary);
 
   @Test
   void refusesWriteOfEndedGrant() {
@@ -53,7 +52,7 @@ class GrantCheckTest extends RemoteFence {
     FrameRules.Rule nodeRequests =
         rules.countFrames(
             frame ->
-                frame.type() == FrameTypes.REQUEST
+                (frame.type() == FrameTypes.REQUEST || frame.type() == FrameTypes.GRANT_QUERY)
                     && frame.source().equals(lockPrimary.getMachine()));
 
     awaitSuccess(holder.putAsync(localKey, "first", fenced));
@@ -112,9 +111,7 @@ class GrantCheckTest extends RemoteFence {
   void answersCheckWhileLockPartitionHasQueuedWrites() {
     Lock otherLock = cluster.awaitResult(holder.acquireLockAsync(prefix + "lock"));
     awaitSuccess(holder.putAsync(lockName, "a", PutOptions.defaults().fencedBy(otherLock)));
-    FrameRules.Rule heldChecks =
-        rules.holdFrames(
-            checks.or(FrameRules.selectFrames(lockPrimary, keyPrimary, FrameTypes.REQUEST)));
+    FrameRules.Rule heldChecks = rules.holdFrames(checks.or(selectChecks(lockPrimary, keyPrimary)));
     var first = holder.transaction().fencedBy(lock).release(otherLock).commitAsync();
     var second = holder.transaction().fencedBy(otherLock).release(lock).commitAsync();
     cluster.runFor(STEP);
@@ -163,8 +160,7 @@ class GrantCheckTest extends RemoteFence {
     cluster.runUntil(lostCheck::hasMatched);
     lostCheck.remove();
     cluster.runFor(ofMillis(5));
-    FrameRules.Rule answers =
-        rules.countFrames(FrameRules.selectFrames(lockPrimary, keyPrimary, FrameTypes.RESPONSE));
+    FrameRules.Rule answers = rules.countFrames(selectAnswers(keyPrimary));
     firstAttempt.remove();
     cluster.runUntil(answers::hasMatched);
     moveLock();
@@ -333,10 +329,7 @@ class GrantCheckTest extends RemoteFence {
 
   private FrameRules.Rule holdAnswersToAllNodes() {
     return rules.holdFrames(
-        cluster.getNodes().stream()
-            .map(node -> FrameRules.selectFrames(lockPrimary, node, FrameTypes.RESPONSE))
-            .reduce(Predicate::or)
-            .orElseThrow());
+        cluster.getNodes().stream().map(this::selectAnswers).reduce(Predicate::or).orElseThrow());
   }
 
   private void loseResponse(FrameRules.Rule heldResponse) {

@@ -10,6 +10,8 @@ import io.tenure.client.StaleTokenException;
 import io.tenure.client.TenureClient;
 import io.tenure.core.Counters;
 import io.tenure.protocol.FrameTypes;
+import io.tenure.protocol.map.ClusterMode;
+import io.tenure.simulation.SimulatedFrame;
 import io.tenure.verification.simulator.FrameRules;
 import io.tenure.verification.simulator.SimulatedClient;
 import io.tenure.verification.simulator.SimulatedCluster;
@@ -19,6 +21,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -39,6 +42,9 @@ abstract class RemoteFence {
             if (usesReadLease()) {
               spec.nodeSettings.readLease = Duration.ofMillis(100);
             }
+            spec.featureLevel = getFeatureLevel();
+            // A held answer would also hold the appends of the lock's primary, and depose it.
+            spec.nodeSettings.sharePeerConnections = false;
             spec.nodeCount = 6;
             spec.partitionCount = 12;
           });
@@ -76,7 +82,18 @@ abstract class RemoteFence {
   }
 
   FrameRules.Rule holdAnswers() {
-    return rules.holdFrames(FrameRules.selectFrames(lockPrimary, keyPrimary, FrameTypes.RESPONSE));
+    return rules.holdFrames(selectAnswers(keyPrimary));
+  }
+
+  /** Selects the queries and the confirmed reads by which {@code source} checks a grant. */
+  static Predicate<SimulatedFrame> selectChecks(SimulatedNode source, SimulatedNode target) {
+    return FrameRules.selectFrames(source, target, FrameTypes.GRANT_QUERY)
+        .or(FrameRules.selectFrames(source, target, FrameTypes.REQUEST));
+  }
+
+  final Predicate<SimulatedFrame> selectAnswers(SimulatedNode target) {
+    return FrameRules.selectFrames(lockPrimary, target, FrameTypes.GRANT_ANSWER)
+        .or(FrameRules.selectFrames(lockPrimary, target, FrameTypes.RESPONSE));
   }
 
   /** Runs {@code write} up to the answer of its check, which the returned rule holds. */
@@ -139,6 +156,10 @@ abstract class RemoteFence {
     long startNanos = cluster.getNanos();
     awaitSuccess(call);
     return Duration.ofNanos(cluster.getNanos() - startNanos);
+  }
+
+  int getFeatureLevel() {
+    return ClusterMode.MAX_FEATURE_LEVEL;
   }
 
   /** Whether the tests check rules of the read lease, which is off by default. */

@@ -8,6 +8,8 @@ final class FencedWriteVariants {
   private static final String CONFLICTS = "core.state.serving.FenceConflicts";
   private static final String READER = "core.state.serving.KeyReader";
   private static final String CHECKS = "core.node.GrantChecks";
+  private static final String QUERIES = "core.fence.GrantQueries";
+  private static final String WITNESS = "core.fence.GrantWitness";
 
   private FencedWriteVariants() {}
 
@@ -106,8 +108,51 @@ final class FencedWriteVariants {
                     + " io.tenure.protocol.request.CallOrigin.NONE, new"
                     + " io.tenure.protocol.request.ClockRange(Long.MIN_VALUE, Long.MIN_VALUE)"),
         new BrokenVariant(
+                "A check asks only the lock's primary",
+                "GrantQueryTest.takesNoAnswerFromDeposedPrimaryAlone")
+            .replaceSource(
+                QUERIES, "members.remove(self);", "members.retainAll(List.of(config.primary()));"),
+        new BrokenVariant(
+                "A check needs only a majority of the lock's members",
+                "GrantQueryTest.takesNoAnswerFromMajorityThatWasEvicted")
+            .replaceSource(
+                QUERIES, "round.unansweredMembers.isEmpty()", "round.unansweredMembers.size() < 2"),
+        new BrokenVariant(
+                "A member confirms a query of an earlier primary epoch",
+                "GrantQueryTest.takesNoAnswerFromDeposedPrimaryAlone")
+            .replaceSource(
+                WITNESS, "|| replica.getHighestPrimaryEpoch() > query.primaryEpoch()", ""),
+        new BrokenVariant(
+                "A primary confirms a query that lacks an in-sync member",
+                "GrantQueryTest.takesNoAnswersThatLackJoinedMember")
+            .replaceSource(
+                "core.replication.Membership", "members.containsAll(config.inSync())", "true"),
+        new BrokenVariant(
+                "A primary confirms a query that lacks a proposed member",
+                "GrantQueryTest.takesNoAnswersThatLackProposedMember")
+            .replaceSource(
+                "core.replication.Membership", "members.containsAll(proposal.inSync())", "true"),
+        new BrokenVariant(
+                "A primary confirms a query before it serves",
+                "GrantQueryTest.takesNoAnswerFromPrimaryBeforeItServes")
+            .replaceSource(
+                WITNESS,
+                "if (!query.isForPrimary())",
+                "if (!query.isForPrimary() || !replica.getPrimary().isServing())"),
+        new BrokenVariant(
+                "A primary confirms an uncommitted grant",
+                "GrantQueryTest.takesNoAnswerForGrantThatMayNeverCommit")
+            .replaceSource(
+                "core.state.serving.LeaseReader",
+                "state.readClock() && isCommittedAndLive(grant)",
+                "state.readClock()"),
+        new BrokenVariant(
+                "Every check waits for a silent member",
+                "GrantQueryTest.waitsForSilentSecondaryOnlyOnce")
+            .replaceSource(CHECKS, "check.round.markOverdue();", ""),
+        new BrokenVariant(
                 "A check waits behind queued writes",
-                "GrantCheckTest.answersCheckWhileLockPartitionHasQueuedWrites")
+                "Level2GrantCheckTest.answersCheckWhileLockPartitionHasQueuedWrites")
             .replaceSource(CONFLICTS, "operation instanceof Operation.CheckToken ||", ""),
         new BrokenVariant(
                 "A stale fence is refused before deduplication",
