@@ -13,12 +13,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Starts and ends a node's subscriptions. */
 final class Subscriptions {
+  /** A check visits all feeds only if one of the next this many is stale. */
+  private static final int MAX_CHECKED_FEEDS = 512;
+
   private final CommittedLogs logs;
   private final HistoryChecks history;
   private final Set<PartitionFeed> feeds = new LinkedHashSet<>();
   private final ArrayDeque<PartitionFeed> staleFeeds = new ArrayDeque<>();
   private @Nullable PartitionFeed[] feedsByPartition = new PartitionFeed[0];
   private int subscriptionCount;
+  private int checkedPartition;
 
   Subscriptions(CommittedLogs logs, HistoryChecks history) {
     this.logs = logs;
@@ -116,12 +120,26 @@ final class Subscriptions {
 
   /** Starts to end the subscriptions on replicas that are not current, unless that is under way. */
   void redirectFromStaleReplicas(StreamSteps steps) {
-    if (staleFeeds.isEmpty()) {
+    if (staleFeeds.isEmpty() && (feeds.size() <= MAX_CHECKED_FEEDS || hasStaleFeedInSlice())) {
       feeds.stream().filter(feed -> !history.isCurrent(feed.partition)).forEach(staleFeeds::add);
       if (!staleFeeds.isEmpty()) {
         steps.addSource(this::redirectNext);
       }
     }
+  }
+
+  /** The usual cause is a peer or the manager link, which affects every slice. */
+  private boolean hasStaleFeedInSlice() {
+    for (int checkedCount = 0; checkedCount < MAX_CHECKED_FEEDS; ) {
+      checkedPartition = (checkedPartition + 1) % feedsByPartition.length;
+      if (feedsByPartition[checkedPartition] != null) {
+        if (!history.isCurrent(checkedPartition)) {
+          return true;
+        }
+        checkedCount++;
+      }
+    }
+    return false;
   }
 
   private boolean redirectNext() {

@@ -16,6 +16,7 @@ import io.tenure.core.manager.Proposal;
 import io.tenure.core.manager.proto.ReplicaReport;
 import io.tenure.core.peer.Peers;
 import io.tenure.core.rebuild.Transfers;
+import io.tenure.core.replication.HistoryState;
 import io.tenure.core.replication.Primaries;
 import io.tenure.core.replication.Primary;
 import io.tenure.core.replication.ProgressListener;
@@ -50,12 +51,12 @@ public final class Replicas implements CommittedLogs {
   private static final long REPORT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   /** A periodic scan visits this many replicas per tick, which takes about 0.1 ms. */
-  private static final int REPLICAS_PER_TICK = 256;
+  private static final int REPLICAS_PER_TICK = 96;
 
-  /** For this long after a change of the map or the manager link, a review takes ten ticks. */
-  private static final long PROMPT_REVIEW_NANOS = TimeUnit.SECONDS.toNanos(2);
+  /** For this long after a change or any sign of a fault, a scan takes at most ten ticks. */
+  private static final long PROMPT_SCAN_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  private static final int PROMPT_REVIEW_TICKS = 10;
+  private static final int PROMPT_SCAN_TICKS = 10;
 
   /** How long a secondary that gets no map waits for an append before it asks for one. */
   private static final long APPEND_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -91,7 +92,7 @@ public final class Replicas implements CommittedLogs {
   private final ReplicaReport.Builder report = ReplicaReport.newBuilder();
   private final BitSet inSyncPartitions = new BitSet();
   private long nextReportNanos;
-  private long promptReviewEndNanos;
+  private long promptScanEndNanos;
   private long lastAttachedNanos;
 
   /** True from a start before the first placement until all of this node's primaries serve. */
@@ -163,7 +164,7 @@ public final class Replicas implements CommittedLogs {
       }
       peerIds.clear(self.nodeId());
       peers.retainLinks(peerIds);
-      promptReviewEndNanos = node.loop().getNanos() + PROMPT_REVIEW_NANOS;
+      requestPromptScans();
     }
     deferStartCheck();
   }
@@ -183,7 +184,7 @@ public final class Replicas implements CommittedLogs {
     continueReview(nowNanos);
     peers.resumeThrottledSecondaries();
     health.handleTick(nowNanos, map.getNode(self.nodeId()).suppressed());
-    maintenance.visitSlice(REPLICAS_PER_TICK);
+    maintenance.visitSlice(getSliceSize(nowNanos));
   }
 
   /** Reaches every primary at once only if {@code urgent}. */
@@ -230,17 +231,27 @@ public final class Replicas implements CommittedLogs {
     if (nowNanos >= nextReportNanos) {
       nextReportNanos = nowNanos + REPORT_INTERVAL_NANOS;
       stalls.sampleStorage();
-      if (!manager.isAttached() || starting || stalls.isImpaired()) {
-        promptReviewEndNanos = nowNanos + PROMPT_REVIEW_NANOS;
+      if (!manager.isAttached()
+          || starting
+          || stalls.isImpaired()
+          || primaries.hasStalledPrimary()) {
+        requestPromptScans();
       }
       if (!review.isRunning()) {
         startReview();
       }
     }
-    reviewSlice(
-        nowNanos < promptReviewEndNanos
-            ? Math.max(REPLICAS_PER_TICK, replicas.size() / PROMPT_REVIEW_TICKS)
-            : REPLICAS_PER_TICK);
+    reviewSlice(getSliceSize(nowNanos));
+  }
+
+  private void requestPromptScans() {
+    promptScanEndNanos = node.loop().getNanos() + PROMPT_SCAN_NANOS;
+  }
+
+  private int getSliceSize(long nowNanos) {
+    return nowNanos < promptScanEndNanos
+        ? Math.max(REPLICAS_PER_TICK, replicas.size() / PROMPT_SCAN_TICKS)
+        : REPLICAS_PER_TICK;
   }
 
   private void startReview() {
@@ -283,7 +294,12 @@ public final class Replicas implements CommittedLogs {
       report.addShortenedHistoryPartitions(partition);
     }
     inSyncPartitions.set(partition, config != null && config.inSync().contains(self));
-    switch (replica.getTransfer().reviewHistory()) {
+    HistoryState historyState = replica.getTransfer().reviewHistory();
+    if (historyState == HistoryState.MISSING
+        || (config != null && config.inSync().size() < config.assigned().size())) {
+      requestPromptScans();
+    }
+    switch (historyState) {
       case COMPLETE -> {}
       case SOURCES_EXHAUSTED -> report.addExhaustedHistoryPartitions(partition);
       case MISSING -> {
@@ -415,6 +431,7 @@ public final class Replicas implements CommittedLogs {
   @Override
   public void requestFloorReview(int partition) {
     getReplica(partition).getTransfer().requestFloorReview();
+    requestPromptScans();
   }
 
   HistoryService getHistory() {

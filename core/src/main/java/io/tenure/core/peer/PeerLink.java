@@ -26,8 +26,10 @@ import io.tenure.runtime.CloseReason;
 import io.tenure.runtime.GrowingTimeout;
 import io.tenure.runtime.MalformedDataException;
 import io.tenure.runtime.Message;
+import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -49,6 +51,9 @@ public final class PeerLink implements FollowerLink {
   /** A peer is busy for this long after each heartbeat of its heartbeat thread. */
   private static final long BUSY_NANOS = 4 * Heartbeats.INTERVAL_NANOS;
 
+  /** Without such a gain, each pong continues the comparison for this many partitions. */
+  private static final int STREAMS_PER_PONG = 128;
+
   private static final int RECONNECT_FAILURE_TIMEOUTS = 4;
   private static final long NO_LEASE = Long.MIN_VALUE;
   private static final long NOT_AWAITING = Long.MAX_VALUE;
@@ -69,6 +74,7 @@ public final class PeerLink implements FollowerLink {
   /** The streams that have unsent records, in the order in which they continue. */
   private final SequencedSet<FollowerStream> blockedStreams = new LinkedHashSet<>();
 
+  private final Queue<FollowerStream> uncomparedStreams = new ArrayDeque<>(0);
   private boolean resumingStreams;
   private final GrowingTimeout silenceTimeout = new GrowingTimeout();
   private @Nullable PeerConnection connection;
@@ -406,7 +412,8 @@ public final class PeerLink implements FollowerLink {
       connect();
     } else if (nowNanos - lastPingNanos
             >= (getSilenceNanos() >= heartbeatNanos ? heartbeatNanos : MAX_PING_INTERVAL_NANOS)
-        || isSampleDue(nowNanos)) {
+        || isSampleDue(nowNanos)
+        || (!uncomparedStreams.isEmpty() && awaitingSinceNanos == NOT_AWAITING)) {
       deferPing();
     }
     catchUpQueue.startReads();
@@ -503,11 +510,18 @@ public final class PeerLink implements FollowerLink {
     awaitingSinceNanos = answeredPingSequence < lastPingSequence ? nowNanos : NOT_AWAITING;
     sampleDelay(pong, nowNanos);
     long offsetNanos = pong.clockNanos() - nowNanos;
-    if (pong.ping().sentNanos() - lastClockComparisonNanos >= MAX_PING_INTERVAL_NANOS
-        || offsetNanos - comparedOffsetNanos > MAX_CLOCK_GAIN_NANOS) {
+    boolean gained = offsetNanos - comparedOffsetNanos > MAX_CLOCK_GAIN_NANOS;
+    if (gained
+        || (uncomparedStreams.isEmpty()
+            && pong.ping().sentNanos() - lastClockComparisonNanos >= MAX_PING_INTERVAL_NANOS)) {
       comparedOffsetNanos = offsetNanos;
       lastClockComparisonNanos = pong.ping().sentNanos();
-      streams.forEach(stream -> stream.compareClocks(pong.clockNanos(), roundTripNanos));
+      uncomparedStreams.clear();
+      uncomparedStreams.addAll(streams);
+    }
+    for (int count = 0; !uncomparedStreams.isEmpty() && (gained || count < STREAMS_PER_PONG); count++) {
+      FollowerStream stream = uncomparedStreams.remove();
+      stream.compareClocks(pong.clockNanos(), roundTripNanos);
     }
     // The lease of any pong may cover an observation.
     pongWaiters.wakeQueues(this, leaseNanos > 0 ? Long.MAX_VALUE : answeredPingSequence);

@@ -223,9 +223,10 @@ public final class FollowerStream {
     }
   }
 
-  /** Lets the link's next write carry the commit index, which saves {@link #sendCommitIndex}. */
-  void queueCommitNotice() {
+  /** Lets the link's next write carry the commit index, and returns whether it will. */
+  boolean queueCommitNotice() {
     noticeQueued = noticeQueued || (acceptsCommitNotice() && link.tryQueueCommitNotice(this));
+    return noticeQueued;
   }
 
   /** Returns the commit index for the link to send, or null if an append carries it. */

@@ -10,6 +10,7 @@ import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.runtime.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +24,8 @@ public final class Primaries {
   private final Function<Primary, MembershipAdvisor> advisorFactory;
   private final ByteWriter recordWriter = new ByteWriter();
   private final DeferredBatch<Primary> unsentPrimaries;
-  private final List<Primary> activePrimaries = new ArrayList<>();
+  private final List<@Nullable Primary> activePrimaries = new ArrayList<>();
+  private boolean hasStalledPrimary;
 
   public Primaries(
       NodeContext node,
@@ -41,11 +43,22 @@ public final class Primaries {
     this.unsentPrimaries = new DeferredBatch<>(node.loop(), Primary::sendRecords);
   }
 
+  /** Returns whether the last tick found a commit or a read that has long been waiting. */
+  public boolean hasStalledPrimary() {
+    return hasStalledPrimary;
+  }
+
   public void handleTick(long nowNanos) {
     node.admission().commitWindow().handleTick(nowNanos);
-    List<Primary> duePrimaries = List.copyOf(activePrimaries);
+    List<Primary> duePrimaries = new ArrayList<>(activePrimaries);
+    duePrimaries.removeIf(Objects::isNull);
     activePrimaries.clear();
-    duePrimaries.forEach(Primary::handleTick);
+    duePrimaries.forEach(Primary::clearTickRequest);
+    hasStalledPrimary = false;
+    for (Primary primary : duePrimaries) {
+      primary.handleTick();
+      hasStalledPrimary |= primary.isStalled();
+    }
   }
 
   Primary createPrimary(Replica replica, PartitionConfig config) {
@@ -82,8 +95,17 @@ public final class Primaries {
     unsentPrimaries.add(primary);
   }
 
-  /** Gives {@code primary} the next tick. An idle one gets none. */
-  void requestTick(Primary primary) {
+  /**
+   * Gives {@code primary} the next tick. An idle one gets none.
+   *
+   * @return the index for {@link #cancelTick}, which is valid until that tick
+   */
+  int requestTick(Primary primary) {
     activePrimaries.add(primary);
+    return activePrimaries.size() - 1;
+  }
+
+  void cancelTick(int requestIndex) {
+    activePrimaries.set(requestIndex, null);
   }
 }

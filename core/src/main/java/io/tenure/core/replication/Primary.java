@@ -41,6 +41,8 @@ public final class Primary implements PrimaryLog {
   /** Less is within P3's bound. */
   static final long MIN_MISSED_MICROS = TimeUnit.MILLISECONDS.toMicros(250);
 
+  private static final int NO_TICK_REQUEST = -1;
+
   private final NodeContext node;
   private final Primaries primaries;
   private final RunningClock runningClock;
@@ -67,11 +69,11 @@ public final class Primary implements PrimaryLog {
   private long startNanos;
   private long lastRound;
   private long stallNanos;
+  private int tickRequestIndex = NO_TICK_REQUEST;
   private boolean serving;
   private boolean suspended;
   private boolean stalled;
   private boolean closed;
-  private boolean active;
   private boolean outstandingAtLastTick;
   private boolean sendDeferred;
   private boolean agesStartRequested;
@@ -477,12 +479,22 @@ public final class Primary implements PrimaryLog {
     }
   }
 
+  /** Cancels a tick that would find no work, and this primary gone from the CPU's cache. */
   private void commitRecords(long index) {
-    if (index > log.getCommitIndex()) {
-      log.advanceCommitIndex(index);
-      for (FollowerStream stream : membership.getStreams()) {
-        stream.queueCommitNotice();
-      }
+    if (index <= log.getCommitIndex()) {
+      return;
+    }
+    log.advanceCommitIndex(index);
+    boolean noticesQueued = true;
+    for (FollowerStream stream : membership.getStreams()) {
+      noticesQueued &= stream.queueCommitNotice();
+    }
+    if (noticesQueued
+        && tickRequestIndex != NO_TICK_REQUEST
+        && !outstandingAtLastTick
+        && !isOutstanding()) {
+      primaries.cancelTick(tickRequestIndex);
+      clearTickRequest();
     }
   }
 
@@ -520,14 +532,10 @@ public final class Primary implements PrimaryLog {
 
   /** Runs on every tick while records or replies are outstanding. */
   void handleTick() {
-    active = false;
     if (closed) {
       return;
     }
-    boolean outstanding =
-        log.getCommitIndex() < log.getLastIndex()
-            || replies.hasUnconfirmedReplies()
-            || ttlConfirmations.hasHeldRequests();
+    boolean outstanding = isOutstanding();
     if (outstanding) {
       advanceCommitIndex();
       advisor.detectLag();
@@ -602,9 +610,18 @@ public final class Primary implements PrimaryLog {
   }
 
   private void markActive() {
-    if (!active) {
-      active = true;
-      primaries.requestTick(this);
+    if (tickRequestIndex == NO_TICK_REQUEST) {
+      tickRequestIndex = primaries.requestTick(this);
     }
+  }
+
+  void clearTickRequest() {
+    tickRequestIndex = NO_TICK_REQUEST;
+  }
+
+  private boolean isOutstanding() {
+    return log.getCommitIndex() < log.getLastIndex()
+        || replies.hasUnconfirmedReplies()
+        || ttlConfirmations.hasHeldRequests();
   }
 }
