@@ -56,11 +56,10 @@ public final class NodeSettings {
   public boolean recordAges = true;
 
   /**
-   * Whether this node replicates to a peer with a lower id on that peer's connection, which saves
-   * both a socket write per iteration. Acknowledgements then queue behind the opposite direction's
-   * records. See journal/peer-traffic.md.
+   * Two nodes replicate in both directions on one connection once that would save each this many
+   * socket writes. Zero always shares. See journal/peer-traffic.md.
    */
-  public boolean sharePeerConnections = true;
+  public long connectionSharingWritesPerSecond = 400;
 
   /**
    * The rate of gets of one key, on otherwise idle connections, above which clients send them
@@ -137,6 +136,11 @@ public final class NodeSettings {
     Limits.checkRange("replica_timeout in ms", replicaTimeout.toMillis(), 20, 600_000);
     Limits.checkRange("slow_peer_delay in ms", slowPeerDelay.toMillis(), 1, 600_000);
     Limits.checkRange("join_probation in ms", joinProbation.toMillis(), 0, 600_000);
+    Limits.checkRange(
+        "connection_sharing_writes_per_second",
+        connectionSharingWritesPerSecond,
+        0,
+        Integer.MAX_VALUE);
     Limits.checkRange("hot_key_gets_per_second", hotKeyGetsPerSecond, 0, Integer.MAX_VALUE);
     Limits.checkRange("scrub_interval in s", scrubInterval.toSeconds(), 1, 366 * 86_400);
     Limits.checkRange("checkpoint_interval in ms", checkpointInterval.toMillis(), 10, 86_400_000);

@@ -15,10 +15,11 @@ import org.jspecify.annotations.Nullable;
  * A connection between two nodes. It carries the {@link PeerLink} of the node that opened it, and
  * the other node's {@link PeerSession}.
  *
- * <p>Both nodes connect. The one with the higher id then moves its link to the connection that it
- * accepted, so that one write per iteration serves both directions (journal/peer-traffic.md). The
- * move is a reconnection like any other, so neither a read lease nor the order of frames has to
- * outlast it (R8). The link returns to a connection of its own when the shared one ends.
+ * <p>Both nodes connect. Under load, the one with the higher id moves its link to the connection
+ * that it accepted, so that one write per iteration serves both directions ({@link
+ * ConnectionSharing}). The move is a reconnection like any other, so neither a read lease nor the
+ * order of frames has to outlast it (R8). The link returns to a connection of its own when the
+ * shared one ends.
  */
 final class PeerConnection implements ConnectionHandler {
   private final Peers peers;
@@ -70,6 +71,22 @@ final class PeerConnection implements ConnectionHandler {
   boolean supersedes(@Nullable PeerConnection current) {
     return hasFeature(WireSupport.SHARED_CONNECTION)
         && (current == null || acceptSequence > current.acceptSequence);
+  }
+
+  boolean hasLink() {
+    return link != null;
+  }
+
+  boolean isAccepted() {
+    return acceptSequence != 0;
+  }
+
+  boolean isOpen() {
+    return connection.isOpen();
+  }
+
+  boolean hasQueuedFrames() {
+    return connection.getQueuedBytes() > 0;
   }
 
   boolean isWritable() {

@@ -67,6 +67,7 @@ public final class PeerLink implements FollowerLink {
   private final PongWaiters pongWaiters = new PongWaiters();
   private final CatchUpQueue catchUpQueue;
   private final CommitNoticeQueue commitNotices;
+  private final ConnectionSharing sharing;
   private final Heartbeats.Target heartbeatTarget;
 
   private final Set<FollowerStream> streams = new LinkedHashSet<>();
@@ -132,6 +133,7 @@ public final class PeerLink implements FollowerLink {
     this.timeouts = peers.getTimeouts();
     this.catchUpQueue = new CatchUpQueue(node.loop(), rebuildLimiter);
     this.commitNotices = new CommitNoticeQueue(node.loop(), this::send);
+    this.sharing = new ConnectionSharing(node.settings().connectionSharingWritesPerSecond);
     this.heartbeatTarget = peers.addHeartbeatTarget(member.nodeId());
     this.lastHeardRunningNanos = runningClock.getNanos();
     this.lastInboundRunningNanos = runningClock.getNanos();
@@ -319,6 +321,7 @@ public final class PeerLink implements FollowerLink {
   /** Sends {@code message}, or drops it if there is no connection. */
   private void send(Message message) {
     if (connection != null) {
+      sharing.countSavedWrite(connection);
       connection.send(message);
     }
   }
@@ -363,17 +366,16 @@ public final class PeerLink implements FollowerLink {
     lastActivityRunningNanos = runningClock.getNanos();
   }
 
-  /** Reconnects on {@code accepted} if it is the peer's newest, and returns whether it did. */
-  boolean tryMoveTo(PeerConnection accepted) {
-    if (!accepted.supersedes(connection)) {
-      return false;
-    }
+  void offerConnection(PeerConnection accepted) {
+    sharing.offerConnection(accepted);
+  }
+
+  private void reconnectOn(PeerConnection accepted) {
     disconnect();
     connection = accepted;
     accepted.setLink(this);
     lastActivityRunningNanos = runningClock.getNanos();
     completeHandshake();
-    return true;
   }
 
   void close() {
@@ -398,6 +400,10 @@ public final class PeerLink implements FollowerLink {
   }
 
   void handleTick(long nowNanos) {
+    PeerConnection shared = sharing.takeConnection(connection, nowNanos);
+    if (shared != null) {
+      reconnectOn(shared);
+    }
     if (!isSuspected()) {
       lastUnsuspectedRunningNanos = runningClock.getNanos();
     }
@@ -519,7 +525,9 @@ public final class PeerLink implements FollowerLink {
       uncomparedStreams.clear();
       uncomparedStreams.addAll(streams);
     }
-    for (int count = 0; !uncomparedStreams.isEmpty() && (gained || count < STREAMS_PER_PONG); count++) {
+    for (int count = 0;
+        !uncomparedStreams.isEmpty() && (gained || count < STREAMS_PER_PONG);
+        count++) {
       FollowerStream stream = uncomparedStreams.remove();
       stream.compareClocks(pong.clockNanos(), roundTripNanos);
     }

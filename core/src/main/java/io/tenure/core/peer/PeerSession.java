@@ -30,7 +30,6 @@ final class PeerSession implements PrimaryLink {
   private long leaseEndNanos;
   private long lastFrameRunningNanos = -1;
   private boolean open = true;
-  private boolean shared;
 
   PeerSession(
       NodeContext node,
@@ -157,9 +156,10 @@ final class PeerSession implements PrimaryLink {
 
   /** A ping shows that the peer has completed the handshake, and still uses this connection. */
   private void offerConnection() {
-    if (!shared && peers.sharesConnectionOf(member)) {
-      PeerLink link = peers.findLink(member);
-      shared = link != null && link.tryMoveTo(connection);
+    PeerLink link =
+        peers.sharesConnectionOf(member) && !connection.hasLink() ? peers.findLink(member) : null;
+    if (link != null) {
+      link.offerConnection(connection);
     }
   }
 

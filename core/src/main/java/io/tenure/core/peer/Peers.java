@@ -91,9 +91,9 @@ public final class Peers implements FollowerLink.Pool {
     return new PeerSession(node, this, runningClock, diskLoad, connection, member);
   }
 
-  /** Returns whether this node's link to {@code member} moves to a connection from that peer. */
+  /** Returns whether this node's link to {@code member} may move to a connection from that peer. */
   boolean sharesConnectionOf(Member member) {
-    return node.settings().sharePeerConnections && member.nodeId() < self.nodeId();
+    return member.nodeId() < self.nodeId();
   }
 
   public void setGrantHandler(GrantFrameHandler handler) {

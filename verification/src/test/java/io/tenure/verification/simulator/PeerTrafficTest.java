@@ -8,6 +8,8 @@ import io.tenure.core.replication.message.Append;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.simulation.SimulatedFrame;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -22,7 +24,7 @@ class PeerTrafficTest {
           1,
           spec -> {
             spec.partitionCount = PARTITION_COUNT;
-            spec.nodeSettings.recordAges = true;
+            spec.nodeSettings.connectionSharingWritesPerSecond = 20;
           });
   private final FrameRules rules = cluster.getFrameRules();
   private final TenureClient client = cluster.connectClient().getApi();
@@ -30,12 +32,19 @@ class PeerTrafficTest {
   private final SimulatedNode higherNode = cluster.getNode(1);
 
   @Test
-  void replicatesInBothDirectionsOnOneConnection() {
-    assertSharedConnection();
+  void sharesConnectionOnlyUnderLoad() {
+    cluster.runFor(Duration.ofSeconds(2));
+    assertThat(isConnectionShared()).isFalse();
+
+    loadAllPrimaries();
+
+    assertThat(isConnectionShared()).isTrue();
+    assertThat(cluster.getCount(Counters.Event.EVICTIONS_PROPOSED)).isZero();
   }
 
   @Test
   void sharesNewConnectionAfterReset() {
+    loadAllPrimaries();
     for (SimulatedNode source : new SimulatedNode[] {lowerNode, higherNode}) {
       SimulatedNode target = source.equals(lowerNode) ? higherNode : lowerNode;
       FrameRules.Rule reset =
@@ -44,8 +53,11 @@ class PeerTrafficTest {
       cluster.runUntil(reset::hasMatched);
       reset.remove();
       cluster.awaitResult(write);
+      assertThat(isConnectionShared()).isFalse();
 
-      assertSharedConnection();
+      loadAllPrimaries();
+
+      assertThat(isConnectionShared()).isTrue();
     }
     assertThat(cluster.getCount(Counters.Event.EVICTIONS_PROPOSED)).isZero();
   }
@@ -98,8 +110,7 @@ class PeerTrafficTest {
   }
 
   /** A held append of the lower node delays its pongs only if they use the same connection. */
-  private void assertSharedConnection() {
-    cluster.runFor(Duration.ofMillis(300));
+  private boolean isConnectionShared() {
     Predicate<SimulatedFrame> appends =
         FrameRules.selectFrames(lowerNode, higherNode, FrameTypes.APPEND);
     cluster.awaitResult(client.getAsync(findKey(higherNode)));
@@ -109,10 +120,26 @@ class PeerTrafficTest {
 
     CompletableFuture<?> read = client.getAsync(findKey(higherNode));
     cluster.runFor(Duration.ofMillis(50));
-    assertThat(read).isNotDone();
+    boolean delayed = !read.isDone();
 
     hold.remove();
     cluster.awaitResult(read);
+    return delayed;
+  }
+
+  /** Waits for every call, so that none is lost while the link moves. */
+  private void loadAllPrimaries() {
+    List<CompletableFuture<?>> calls = new ArrayList<>();
+    for (int step = 0; step < 4_000; step++) {
+      for (SimulatedNode node : List.of(lowerNode, higherNode)) {
+        calls.add(
+            step % 20 == 0
+                ? client.putAsync(findKey(node), "value")
+                : client.getAsync(findKey(node)));
+      }
+      cluster.runFor(Duration.ofNanos(300_000));
+    }
+    calls.forEach(cluster::awaitResult);
   }
 
   /** Reads from every primary each 5 ms, and writes to it each 50 ms. */

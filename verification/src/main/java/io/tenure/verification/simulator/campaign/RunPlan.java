@@ -74,7 +74,8 @@ record RunPlan(
       }
     }
     cluster.nodeSettings.recordAges = upgradeChoices.drawBoolean(0.8);
-    cluster.nodeSettings.sharePeerConnections = upgradeChoices.drawBoolean(0.8);
+    cluster.nodeSettings.connectionSharingWritesPerSecond =
+        upgradeChoices.drawElement(List.of(0L, 2L, 400L));
     return new RunPlan(
         cluster,
         workload,

@@ -56,8 +56,6 @@ abstract class ScriptedPartition {
             if (usesReadLease()) {
               spec.nodeSettings.readLease = Duration.ofMillis(100);
             }
-            // A held frame must delay only its own direction's replication.
-            spec.nodeSettings.sharePeerConnections = false;
             spec.nodeSettings.failureTimeout = Duration.ofMinutes(10);
             spec.nodeSettings.replicaTimeout = Duration.ofMinutes(10);
             spec.nodeSettings.joinProbation = Duration.ZERO;
