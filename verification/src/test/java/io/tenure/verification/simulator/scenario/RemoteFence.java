@@ -43,8 +43,6 @@ abstract class RemoteFence {
               spec.nodeSettings.readLease = Duration.ofMillis(100);
             }
             spec.featureLevel = getFeatureLevel();
-            // A held answer would also hold the appends of the lock's primary, and depose it.
-            spec.nodeSettings.sharePeerConnections = false;
             spec.nodeCount = 6;
             spec.partitionCount = 12;
           });
