@@ -1,0 +1,19 @@
+# The campaign that made record ages the default
+
+[Record ages](record-ages.md) needed 74,000 seeds with their checks against true time. [An earlier campaign](campaign-of-0.3.0.md) had run 27,000.
+
+## Failures on 974cac74
+
+Half of its 29,000 seeds, from 18000000 on, used ages. None failed on the end of a lease or TTL.
+
+| Seeds | Cause | Change |
+| --- | --- | --- |
+| 18001766, 18007695, 18011176, 18012497, 18013648, 18022303, and the earlier 17206200 | A cursor below the floor expired, and a replica with older history joined after the reader had asked. No reader can wait for that, and the floor is the promise | Below the floor, `FeedMatchesLog` counts only the members that every node knew when the reader opened. At or above it, nothing changed |
+| 18006251 | The simulator flipped a bit at an offset of a file's previous version | It skips a file whose rename is in progress |
+| 18018664 | A flipped bit destroyed the journal's last batch after the state had been flushed. The log no longer led to the state, so start-up reset it, with its older history | **A new exemption** in `HistoryIsKept`, beside that for a state of another time. It is one damaged copy, which R19 reports. Keeping its records would need an archive pass before start-up continues |
+| 18025146, and the earlier 17201565 | On the shared clock, a record that follows a freeze has too early a time, and is trimmed that much early | None. Both seeds have `record_ages=false`, and ages exclude it by rule 1 |
+| 18026426 | The simulated operator restarted a damaged primary before each forced recovery, and raced with its promotion for ever. The runbook has no such restart | It tries the documented command first, which succeeds |
+
+I first blamed 18018664 on a damaged manifest, and then on a manifest that overtakes the journal. Printing the flipped files refuted both.
+
+Three broken variants were no longer caught once ages were the default, because they break only the shared clock. Their scenarios now run on both clocks.
