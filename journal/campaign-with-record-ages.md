@@ -8,7 +8,7 @@ Half of its 29,000 seeds, from 18000000 on, used ages. None failed on the end of
 
 | Seeds | Cause | Change |
 | --- | --- | --- |
-| 18001766, 18007695, 18011176, 18012497, 18013648, 18022303, and the earlier 17206200 | A cursor below the floor expired, and a replica with older history joined after the reader had asked. No reader can wait for that, and the floor is the promise | Below the floor, `FeedMatchesLog` counts only the members that every node knew when the reader opened. At or above it, nothing changed |
+| 18001766, 18007695, 18011176, 18012497, 18013648, 18022303, and the earlier 17206200 | A cursor below the floor expired, and a replica with older history joined after the reader had asked. No reader can wait for that, and the floor is the promise | Below the floor, `FeedMatchesLog` counts only the members that have been in sync since the oldest epoch that a node knew when the reader opened. My first version counted a member that had left and returned, and still failed 18022303. At or above it, nothing changed |
 | 18006251 | The simulator flipped a bit at an offset of a file's previous version | It skips a file whose rename is in progress |
 | 18018664 | A flipped bit destroyed the journal's last batch after the state had been flushed. The log no longer led to the state, so start-up reset it, with its older history | **A new exemption** in `HistoryIsKept`, beside that for a state of another time. It is one damaged copy, which R19 reports. Keeping its records would need an archive pass before start-up continues |
 | 18025146, and the earlier 17201565 | On the shared clock, a record that follows a freeze has too early a time, and is trimmed that much early | None. Both seeds have `record_ages=false`, and ages exclude it by rule 1 |

@@ -85,6 +85,7 @@ public final class ClusterMonitor {
     for (PartitionConfig config : update.configs()) {
       PartitionConfig previous = map.findConfig(config.partition());
       getCommittedLog(config.partition()).raiseFloor(config.generationIndex() + 1);
+      getCommittedLog(config.partition()).recordMembers(config);
       notifications.add(observer -> observer.onConfigChanged(previous, config));
     }
     map.applyUpdate(update);

@@ -5,6 +5,8 @@ import io.tenure.protocol.log.EffectReader;
 import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.log.LogRecord;
 import io.tenure.protocol.log.RecordBody;
+import io.tenure.protocol.map.Member;
+import io.tenure.protocol.map.PartitionConfig;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -26,6 +28,7 @@ public final class CommittedLog {
   private final NavigableMap<Long, LogRecord> recordsByIndex = new TreeMap<>();
   private final Map<LogPosition, Long> creationNanosByPosition = new HashMap<>();
   private final Set<LogRecord> lostRecords = new HashSet<>();
+  private final Map<Member, Long> joinEpochsByMember = new HashMap<>();
   private @Nullable LogRecord lastRecord;
   private long highestDiscardedIndex;
 
@@ -35,6 +38,16 @@ public final class CommittedLog {
   private long floorIndex = 1;
 
   CommittedLog() {}
+
+  void recordMembers(PartitionConfig config) {
+    joinEpochsByMember.keySet().retainAll(config.inSync());
+    config.inSync().forEach(member -> joinEpochsByMember.putIfAbsent(member, config.epoch()));
+  }
+
+  /** Returns the epoch since which the in-sync {@code member} has been in sync. */
+  public long getJoinEpoch(Member member) {
+    return Objects.requireNonNull(joinEpochsByMember.get(member));
+  }
 
   public long getLastIndex() {
     return lastRecord == null ? 0 : lastRecord.getIndex();

@@ -7,14 +7,12 @@ import io.tenure.protocol.Keys;
 import io.tenure.protocol.log.Effect;
 import io.tenure.protocol.log.EffectKind;
 import io.tenure.protocol.log.LogRecord;
-import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.verification.simulator.CommittedLog;
 import io.tenure.verification.simulator.SimulatedCluster;
-import io.tenure.verification.simulator.SimulatedNode;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
 /**
@@ -32,8 +30,8 @@ public final class FeedMatchesLog extends Invariant implements FeedCheck {
   private final ReaderPosition[] positions;
   private final long[] maxStartIndexes;
 
-  /** For each partition, the members that every node knew to be in sync at this check's start. */
-  private final List<List<Member>> knownMembers;
+  /** For each partition, the oldest epoch that a node could state at this check's start. */
+  private final long[] oldestKnownEpochs;
 
   /**
    * Creates the check of a reader that is about to be opened at the earliest or the latest change.
@@ -57,8 +55,8 @@ public final class FeedMatchesLog extends Invariant implements FeedCheck {
     this.options = options;
     this.positions = positions;
     this.maxStartIndexes = maxStartIndexes;
-    this.knownMembers =
-        IntStream.range(0, positions.length).mapToObj(this::listKnownMembers).toList();
+    this.oldestKnownEpochs =
+        IntStream.range(0, positions.length).mapToLong(this::findOldestKnownEpoch).toArray();
   }
 
   /** Notes that the call that opened the reader has returned. */
@@ -140,7 +138,7 @@ public final class FeedMatchesLog extends Invariant implements FeedCheck {
             .filter(
                 member ->
                     neededIndex >= log.getFloorIndex()
-                        || knownMembers.get(partition).contains(member))
+                        || log.getJoinEpoch(member) <= oldestKnownEpochs[partition])
             .filter(cluster::isRunning)
             .map(member -> cluster.getNode(member.nodeId()))
             // A reader that does not poll sees the error long after the replicas' answers.
@@ -148,15 +146,13 @@ public final class FeedMatchesLog extends Invariant implements FeedCheck {
             .anyMatch(node -> node.getFirstRetainedIndex(partition) <= neededIndex);
   }
 
-  private List<Member> listKnownMembers(int partition) {
-    List<Member> members = new ArrayList<>(cluster.getConfig(partition).inSync());
-    for (SimulatedNode node : cluster.getNodes()) {
-      PartitionConfig known = node.findKnownConfig(partition);
-      if (known != null) {
-        members.retainAll(known.inSync());
-      }
-    }
-    return members;
+  private long findOldestKnownEpoch(int partition) {
+    return cluster.getNodes().stream()
+        .map(node -> node.findKnownConfig(partition))
+        .filter(Objects::nonNull)
+        .mapToLong(PartitionConfig::epoch)
+        .min()
+        .orElse(cluster.getConfig(partition).epoch());
   }
 
   static Change.Kind toChangeKind(Effect effect) {
