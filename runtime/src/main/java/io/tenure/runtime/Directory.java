@@ -38,4 +38,9 @@ public interface Directory {
   long getFreeBytes() throws IOException;
 
   long getTotalBytes() throws IOException;
+
+  /** Returns a number that the directories of one file system share, until the machine reboots. */
+  default long getVolumeId() throws IOException {
+    return 0;
+  }
 }

@@ -44,6 +44,19 @@ public interface StateStore extends Closeable {
     return CompletableFuture.failedFuture(new UnsupportedOperationException("measureKeyRows"));
   }
 
+  /**
+   * Estimates the disk space of the key rows that {@link #measureKeyRows} measures. It neither
+   * blocks nor starts frequent work.
+   */
+  default long estimateKeyBytes(byte[] sectionStart) {
+    return 0;
+  }
+
+  /** Returns the space of replaced and deleted values that the store can reclaim. Thread-safe. */
+  default long getGarbageBytes() {
+    return 0;
+  }
+
   /** Returns each key's value, or null where it is absent. */
   List<byte @Nullable []> getValues(List<byte[]> keys) throws IOException;
 

@@ -115,7 +115,11 @@ public final class MemoryPool {
 
   /** Returns whether a learner must not add to this pool, lest it exhaust the heap. */
   public boolean isAboveLearnerLimit(boolean urgent) {
-    return usedBytes >= (urgent ? MAX_URGENT_LEARNER_BYTES : MAX_LEARNER_BYTES);
+    return usedBytes >= getLearnerLimitBytes(urgent);
+  }
+
+  public static long getLearnerLimitBytes(boolean urgent) {
+    return urgent ? MAX_URGENT_LEARNER_BYTES : MAX_LEARNER_BYTES;
   }
 
   /** Runs {@code change} of a learner's state, whose bytes may be an overdraft. */

@@ -32,8 +32,10 @@ final class MembershipPolicy implements MembershipAdvisor {
   /** How urgently the partition needs a learner. */
   private enum Need {
     NONE,
-    /** Its secondaries are overdue or a member is full, so a suppressed or new learner will do. */
+    /** Its secondaries are overdue, so a suppressed or new learner will do. */
     URGENT,
+    /** It refuses puts because a member is full, so such a learner joins without the history. */
+    SPACE,
     /** R3 blocks it, so a learner joins before it has copied the history. */
     BLOCKED
   }
@@ -107,7 +109,7 @@ final class MembershipPolicy implements MembershipAdvisor {
           && (secondaries.size() + 1 < ClusterSettings.REPLICA_COUNT || mayJoinAsSurplus(stream))
           && prepareJoin(
               stream,
-              learnerNeed == Need.NONE && isNeededForSpace(stream) ? Need.URGENT : learnerNeed)) {
+              learnerNeed != Need.BLOCKED && isNeededForSpace(stream) ? Need.SPACE : learnerNeed)) {
         secondaries.add(stream);
         joinCount++;
       }
@@ -143,7 +145,7 @@ final class MembershipPolicy implements MembershipAdvisor {
   private boolean awaitsJoinForSpace() {
     for (FollowerStream stream : membership.getStreams()) {
       if (!membership.isInSync(stream)
-          && membership.isComplete(stream)
+          && membership.isCaughtUp(stream)
           && isNeededForSpace(stream)) {
         return !cannotServe();
       }
@@ -275,7 +277,9 @@ final class MembershipPolicy implements MembershipAdvisor {
     boolean complete =
         (need == Need.NONE ? peer.hasPassedProbation() : peer.isAnswering())
             && peer.getLink().isUp()
-            && membership.isComplete(learner);
+            && (need == Need.SPACE
+                ? membership.isCaughtUp(learner)
+                : membership.isComplete(learner));
     if (peer.getLink().isSuspected() || !(complete || need == Need.BLOCKED)) {
       return false;
     }

@@ -3,12 +3,14 @@ package io.tenure.core.manager;
 import io.tenure.core.manager.proto.HealthMeasurements;
 import io.tenure.core.manager.proto.HealthVerdict;
 import io.tenure.core.manager.proto.ReplicaReport;
+import io.tenure.core.manager.proto.SpaceReport;
 import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.map.ClusterMap;
 import io.tenure.protocol.map.MapUpdate;
 import io.tenure.protocol.map.Member;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** A node's connection to the manager leader. Used on the node's event loop. */
@@ -97,6 +99,11 @@ public interface ManagerLink {
     boolean isStateDamaged(int partition);
 
     boolean isDiskNearlyFull();
+
+    /** Returns the node's capacity and the sizes of its primaries, or null if it has no state. */
+    default @Nullable SpaceReport createSpaceReport(IntPredicate isPrimary) {
+      return null;
+    }
 
     /** Returns how many files hold records that a recovery has lost (R7). */
     default int getLostRecordFileCount() {

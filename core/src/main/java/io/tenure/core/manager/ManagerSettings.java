@@ -11,7 +11,10 @@ public final class ManagerSettings {
   /** How long a node is down before its replicas are rebuilt on other nodes. */
   public Duration rebuildDelay = Duration.ofSeconds(60);
 
-  /** How many new replicas a node receives at a time, and how many a primary's node sends. */
+  /**
+   * How many new replicas a node receives at a time, and how many a primary's node sends. A replica
+   * below 32 MiB counts as a fraction, down to 1/32.
+   */
   public int maxRebuildsPerNode = 4;
 
   /** How long a node is up, and has no penalty, before primaries move to it. */

@@ -9,6 +9,8 @@ import io.tenure.core.log.LogReplay;
 import io.tenure.core.log.ReplicaLog;
 import io.tenure.core.log.ReplicaLogs;
 import io.tenure.core.manager.ManagerLink;
+import io.tenure.core.manager.proto.SpaceReport;
+import io.tenure.core.rebuild.SpaceReports;
 import io.tenure.core.state.ClientCall;
 import io.tenure.core.state.StateService;
 import io.tenure.core.store.LogStore;
@@ -32,6 +34,7 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -259,6 +262,11 @@ public final class Node {
     @Override
     public boolean isDiskNearlyFull() {
       return logs.getStore().isNearlyFull();
+    }
+
+    @Override
+    public SpaceReport createSpaceReport(IntPredicate isPrimary) {
+      return SpaceReports.createReport(logs, context.admission().memory().getRetained(), isPrimary);
     }
   }
 }

@@ -287,6 +287,9 @@ public final class Replicas implements CommittedLogs {
     if (config != null && config.primary().equals(self) && stalls.isStalled(primary)) {
       report.addStalledPartitions(partition);
     }
+    if (replica.getTransfer().isSnapshotRefused()) {
+      report.addRefusedPartitions(partition);
+    }
     if (replica.getLog().getLastIndex() > 0) {
       report.setStoredReplicaCount(report.getStoredReplicaCount() + 1);
     }

@@ -81,13 +81,13 @@ abstract class Download implements ConnectionHandler {
     return !receivedChunks.isEmpty();
   }
 
-  /** Runs {@code task} once the disk has room for {@code byteCount} bytes, unless this ends. */
-  void awaitSpace(int byteCount, Runnable task) {
+  /** Runs {@code task} once there is room for {@code chunk}, or null before the first one. */
+  void awaitSpace(@Nullable TransferChunk chunk, Runnable task) {
     task.run();
   }
 
   final void start() {
-    awaitSpace(0, this::connectToSource);
+    awaitSpace(/* chunk= */ null, this::connectToSource);
   }
 
   private void connectToSource() {
@@ -112,7 +112,7 @@ abstract class Download implements ConnectionHandler {
 
   private void storeNextChunk() {
     TransferChunk chunk = receivedChunks.element();
-    awaitSpace(chunk.getPayloadBytes(), () -> scheduleWrite(chunk));
+    awaitSpace(chunk, () -> scheduleWrite(chunk));
   }
 
   private void scheduleWrite(TransferChunk chunk) {

@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class DownloadScheduler {
   private static final int MAX_DOWNLOADS = 16;
-  static final int MAX_DOWNLOADS_WITH_URGENT = 48;
+  private static final int MAX_DOWNLOADS_WITH_URGENT = 48;
 
   /** Downloads wait for this many times the journal's sync latency per MiB. */
   private static final int SYNC_LATENCIES_PER_MEBIBYTE = 4;

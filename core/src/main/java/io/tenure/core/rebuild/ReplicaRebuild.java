@@ -11,6 +11,7 @@ import io.tenure.core.replication.ReplicaTransfer;
 import io.tenure.core.replication.Secondary;
 import io.tenure.core.state.PartitionState;
 import io.tenure.core.store.LogStore;
+import io.tenure.core.store.ReplicaSize;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.feed.FeedNotice;
 import io.tenure.protocol.log.LogPosition;
@@ -18,24 +19,16 @@ import io.tenure.protocol.map.ClusterMap;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.protocol.map.RecoveryPoint;
-import io.tenure.runtime.ScheduledTask;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Replaces a replica's data as a whole: by a snapshot and the history before it (R6), by nothing,
  * or by a new generation (R15).
  */
 final class ReplicaRebuild implements ReplicaTransfer {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaRebuild.class);
-
-  /** A snapshot that did not fit the heap is tried again after a random time up to this. */
-  private static final long MAX_MEMORY_RETRY_NANOS = TimeUnit.SECONDS.toNanos(20);
-
   private final NodeContext node;
   private final ClusterMap map;
   private final MemoryPool memory;
@@ -46,13 +39,13 @@ final class ReplicaRebuild implements ReplicaTransfer {
   private final LostRecords lostRecords;
   private final ReplicaHistory history;
   private final FloorCopier floorCopier;
+  private final TransferAdmission admission;
 
   /** Null from feature level 3 on. */
   private @Nullable Level2HistorySearch level2Search;
 
   private @Nullable SnapshotDownload snapshotDownload;
-  private @Nullable ScheduledTask memoryRetry;
-  private boolean urgentDownloadLackedMemory;
+
   private boolean replacing;
 
   /** The index of the last snapshot that this process has installed, or 0. */
@@ -75,6 +68,7 @@ final class ReplicaRebuild implements ReplicaTransfer {
     this.log = replica.getLog();
     this.lostRecords = new LostRecords(log, store, node.counters());
     this.history = history;
+    this.admission = new TransferAdmission(node.loop(), map, transfers, replica);
     this.floorCopier =
         new FloorCopier(
             node,
@@ -138,14 +132,13 @@ final class ReplicaRebuild implements ReplicaTransfer {
 
   @Override
   public void downloadSnapshot(int sourceNodeId, long primaryEpoch, boolean urgent) {
-    if (memoryRetry != null && (!urgent || urgentDownloadLackedMemory)) {
+    if (!admission.mayRequestSnapshot(urgent)) {
       return;
     }
-    cancelMemoryRetry();
     if (snapshotDownload == null) {
       snapshotDownload =
           new SnapshotDownload(
-              node.loop(), memory, transfers, this, log, sourceNodeId, primaryEpoch);
+              node.loop(), memory, transfers, this, admission, log, sourceNodeId, primaryEpoch);
       if (installedIndex > 0 && installedIndex == log.getLastIndex()) {
         // The records after that snapshot left the primary's disk before it had arrived. At the
         // same rate, that would repeat for ever.
@@ -156,8 +149,13 @@ final class ReplicaRebuild implements ReplicaTransfer {
   }
 
   @Override
-  public boolean tryReserveReplay(long byteCount, long totalBytes, boolean lastResort) {
-    return transfers.getSnapshotSpace().tryReserveReplay(byteCount, totalBytes, lastResort);
+  public boolean tryReserveReplay(long byteCount, long replayedBytes, long remainingBytes) {
+    return admission.tryReserveReplay(byteCount, replayedBytes, remainingBytes);
+  }
+
+  @Override
+  public boolean isSnapshotRefused() {
+    return admission.isRefused();
   }
 
   @Override
@@ -168,48 +166,10 @@ final class ReplicaRebuild implements ReplicaTransfer {
     }
   }
 
-  /**
-   * The snapshot may fit in place of the outdated copy. Only the primary can tell if that is safe.
-   */
-  void handleLackOfSpace(boolean urgent) {
-    if (urgent) {
-      replica.allowLongReplay();
-    }
-    if (log.getLastIndex() > 0) {
-      replica.requestDiscard();
-    }
-    handleSnapshotFailure();
-  }
-
-  /** Gives the staged leases and locks up at once, because other learners may fit without them. */
-  void handleLackOfMemory(boolean urgent) {
-    LOGGER.warn(
-        "The snapshot of partition {} is postponed: leases, locks and request ids take {} bytes,"
-            + " and more would exhaust the heap",
-        log.getPartition(),
-        memory.getUsedBytes());
-    urgentDownloadLackedMemory = urgent;
-    memoryRetry =
-        node.loop()
-            .schedule(
-                node.loop()
-                    .getRandom()
-                    .nextLong(MAX_MEMORY_RETRY_NANOS / 2, MAX_MEMORY_RETRY_NANOS),
-                () -> {
-                  memoryRetry = null;
-                  requestResend();
-                });
+  /** Gives the staged rows up at once, because other learners may fit without them. */
+  void postponeSnapshot(@Nullable ReplicaSize size, boolean urgent) {
+    admission.recordRefusal(size, urgent);
     cancelSnapshotDownload();
-    if (log.getLastIndex() > 0) {
-      replica.requestDiscard();
-    }
-  }
-
-  private void cancelMemoryRetry() {
-    if (memoryRetry != null) {
-      memoryRetry.cancel();
-      memoryRetry = null;
-    }
   }
 
   void handleSnapshotFailure() {
@@ -284,7 +244,7 @@ final class ReplicaRebuild implements ReplicaTransfer {
     if (log.getLastIndex() == 0) {
       return false;
     }
-    cancelMemoryRetry();
+
     node.counters().increment(Counters.Event.REPLICAS_DELETED);
     if (store.isNearlyFull() && findLevel2Search() == null) {
       store.markTrimmed(log.getPartition());
@@ -311,6 +271,9 @@ final class ReplicaRebuild implements ReplicaTransfer {
 
   @Override
   public HistoryState reviewHistory() {
+    if (snapshotDownload == null) {
+      admission.reviewRefusal();
+    }
     if (findLevel2Search() == null) {
       history.reviewHistory();
     }

@@ -5,6 +5,7 @@ import io.tenure.core.log.ReplicaLog;
 import io.tenure.core.replication.message.TransferChunk;
 import io.tenure.core.replication.message.TransferRequest;
 import io.tenure.core.state.PartitionState;
+import io.tenure.core.store.ReplicaSize;
 import io.tenure.runtime.ByteWriter;
 import io.tenure.runtime.EventLoop;
 import java.util.concurrent.TimeUnit;
@@ -14,8 +15,11 @@ import org.jspecify.annotations.Nullable;
 final class SnapshotDownload extends Download {
   private static final long SPACE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
+  /** Covers the deletion of the history and garbage that the reservation has counted on. */
+  private static final long SPACE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private final EventLoop loop;
-  private final SnapshotSpace space;
+  private final TransferAdmission admission;
   private final MemoryPool memory;
   private final ReplicaRebuild rebuild;
   private final ReplicaLog log;
@@ -23,21 +27,21 @@ final class SnapshotDownload extends Download {
   private final long primaryEpoch;
   private final ByteWriter receivedRows = new ByteWriter();
   private PartitionState.@Nullable SnapshotSink sink;
-  private boolean admitted;
-  private long stagedBytes;
+  private boolean reserved;
 
   SnapshotDownload(
       EventLoop loop,
       MemoryPool memory,
       Transfers transfers,
       ReplicaRebuild rebuild,
+      TransferAdmission admission,
       ReplicaLog log,
       int sourceNodeId,
       long primaryEpoch) {
     super(loop, transfers, sourceNodeId);
     this.loop = loop;
     this.memory = memory;
-    this.space = transfers.getSnapshotSpace();
+    this.admission = admission;
     this.rebuild = rebuild;
     this.log = log;
     this.sourceNodeId = sourceNodeId;
@@ -45,39 +49,39 @@ final class SnapshotDownload extends Download {
   }
 
   void cancel() {
+    admission.releaseReservation();
     end();
     if (sink != null) {
       memory.runWithOverdraft(sink::abort);
     }
   }
 
-  /** A snapshot that a blocked partition waits for may use most of the reserve. */
   @Override
-  void awaitSpace(int byteCount, Runnable task) {
-    pollSpace(byteCount, task, loop.getNanos() + space.getTimeoutNanos(log.getLastIndex() > 0));
+  void awaitSpace(@Nullable TransferChunk chunk, Runnable task) {
+    if (chunk == null) {
+      if (admission.tryStartSnapshot(isUrgent())) {
+        task.run();
+      } else {
+        rebuild.postponeSnapshot(ReplicaSize.NONE, isUrgent());
+      }
+    } else if (reserved || admission.tryReserveSnapshot(chunk.size(), isUrgent())) {
+      reserved = true;
+      pollSpace(chunk.getPayloadBytes(), task, loop.getNanos() + SPACE_TIMEOUT_NANOS);
+    } else {
+      rebuild.postponeSnapshot(chunk.size(), isUrgent());
+    }
   }
 
   private void pollSpace(int byteCount, Runnable task, long deadlineNanos) {
     if (isEnded()) {
       return;
     }
-    if (memory.isAboveLearnerLimit(isUrgent())) {
-      rebuild.handleLackOfMemory(isUrgent());
-      return;
-    }
-    admitted = admitted || log.getLastIndex() == 0 || space.tryStartReplacement(this);
-    boolean mayWrite = admitted || isUrgent();
-    if ((mayWrite && space.tryReserveBytes(byteCount, isUrgent()))
-        || (isUrgent() && space.tryReserveLastBytes(this, byteCount, stagedBytes + byteCount))) {
-      stagedBytes += byteCount;
+    if (memory.isAboveLearnerLimit(isUrgent()) || loop.getNanos() >= deadlineNanos) {
+      rebuild.postponeSnapshot(/* size= */ null, isUrgent());
+    } else if (byteCount == 0 || admission.tryStartWrite(byteCount, isUrgent())) {
       task.run();
-    } else if (!mayWrite) {
-      loop.schedule(SPACE_POLL_NANOS, () -> awaitSpace(byteCount, task));
-    } else if (loop.getNanos() < deadlineNanos) {
-      loop.schedule(SPACE_POLL_NANOS, () -> pollSpace(byteCount, task, deadlineNanos));
     } else {
-      space.recordTimeout();
-      rebuild.handleLackOfSpace(isUrgent());
+      loop.schedule(SPACE_POLL_NANOS, () -> pollSpace(byteCount, task, deadlineNanos));
     }
   }
 
@@ -97,13 +101,19 @@ final class SnapshotDownload extends Download {
       completeChunk();
     } else if (receivedRows.getSize() > 0) {
       PartitionState.SnapshotSink target = sink;
-      memory.runWithOverdraft(
-          () -> target.writeChunk(receivedRows.toByteArray(), this::completeChunk));
+      byte[] rows = receivedRows.toByteArray();
+      memory.runWithOverdraft(() -> target.writeChunk(rows, () -> completeWrite(rows.length)));
       receivedRows.truncate(0);
     } else {
+      admission.releaseReservation();
       end();
       rebuild.installSnapshot(chunk.position(), sink, sourceNodeId);
     }
+  }
+
+  private void completeWrite(int byteCount) {
+    admission.completeWrite(byteCount);
+    completeChunk();
   }
 
   @Override

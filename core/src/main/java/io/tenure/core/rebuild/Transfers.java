@@ -18,6 +18,7 @@ import io.tenure.runtime.Connection;
 import io.tenure.runtime.ConnectionHandler;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
@@ -26,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Starts a node's downloads and uploads, and holds the limits that they share. */
 public final class Transfers {
+  private static final long DISCARD_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+
   private final NodeContext node;
   private final Member self;
   private final ClusterMap map;
@@ -33,10 +36,11 @@ public final class Transfers {
   private final DiskBucket rebuildLimiter;
   private final IntFunction<Replica> replicas;
   private final Predicate<Member> isReachable;
-  private final SnapshotSpace snapshotSpace;
+  private final SpaceLedger ledger;
   private final HistoryService history;
   private final DownloadScheduler downloads = new DownloadScheduler();
   private final UploadQueue<UploadSession> uploads = new UploadQueue<>();
+  private long nextDiscardNanos = Long.MIN_VALUE;
 
   public Transfers(
       NodeContext node,
@@ -50,7 +54,11 @@ public final class Transfers {
     this.self = self;
     this.map = map;
     this.logs = logs;
-    this.snapshotSpace = new SnapshotSpace(node.loop(), logs);
+    this.ledger =
+        new SpaceLedger(
+            node.loop()::getNanos,
+            logs.getStore()::getDiskUsage,
+            node.admission().memory().getRetained());
     this.rebuildLimiter = rebuildLimiter;
     this.replicas = replicas;
     this.isReachable = isReachable;
@@ -109,8 +117,21 @@ public final class Transfers {
     return isReachable.test(member);
   }
 
-  SnapshotSpace getSnapshotSpace() {
-    return snapshotSpace;
+  SpaceLedger getLedger() {
+    return ledger;
+  }
+
+  int getNodeId() {
+    return self.nodeId();
+  }
+
+  /** Lets outdated copies go one at a time, because one may make room for all snapshots in turn. */
+  boolean tryTakeDiscardTurn() {
+    if (node.loop().getNanos() < nextDiscardNanos) {
+      return false;
+    }
+    nextDiscardNanos = node.loop().getNanos() + DISCARD_INTERVAL_NANOS;
+    return true;
   }
 
   DownloadScheduler getDownloads() {

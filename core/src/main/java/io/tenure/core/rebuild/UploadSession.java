@@ -12,6 +12,7 @@ import io.tenure.core.replication.message.TransferChunk;
 import io.tenure.core.replication.message.TransferRequest;
 import io.tenure.core.state.PartitionState;
 import io.tenure.core.store.LogStore;
+import io.tenure.core.store.ReplicaSize;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.map.ClusterMap;
@@ -65,6 +66,7 @@ final class UploadSession implements ConnectionHandler {
   private ScheduledTask idleTimer;
   private PartitionState.@Nullable SnapshotSource snapshot;
   private LogPosition position = LogPosition.ORIGIN;
+  private ReplicaSize size = ReplicaSize.NONE;
   private ByteReader unsentRows = new ByteReader(new byte[0]);
   private long historyToIndex = Long.MAX_VALUE;
   private int chunkCount;
@@ -193,6 +195,7 @@ final class UploadSession implements ConnectionHandler {
     }
     if (snapshot == null) {
       position = replica.getLog().getState().getAppliedPosition();
+      size = replica.getLog().getState().estimateSize();
       snapshot = replica.getLog().getState().openSnapshot();
       snapshot.setRowSource(
           (key, callback, onFailure) ->
@@ -235,7 +238,7 @@ final class UploadSession implements ConnectionHandler {
   private void sendRows(ByteReader rows) {
     unsentRows = rows;
     byte[] fragment = rows.readRaw(Math.min(rows.getRemaining(), MAX_FRAGMENT_BYTES));
-    sendChunk(new TransferChunk(position, fragment, List.of(), rows.getRemaining() > 0));
+    sendChunk(new TransferChunk(position, fragment, List.of(), rows.getRemaining() > 0, size));
   }
 
   private void readHistory(Replica replica, TransferRequest request) {

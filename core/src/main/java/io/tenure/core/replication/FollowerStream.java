@@ -131,8 +131,11 @@ public final class FollowerStream {
     return mode == Mode.STREAMING;
   }
 
+  /** Returns whether commits wait for this follower, or puts for its disk. */
   public boolean isUrgent() {
-    return primary.getMembership().isCommitBlockedOn(this);
+    Membership membership = primary.getMembership();
+    return membership.isCommitBlockedOn(this)
+        || (!link.isDiskNearlyFull() && membership.lacksDiskSpace(store.isNearlyFull()));
   }
 
   public boolean isDivergent() {
@@ -445,7 +448,9 @@ public final class FollowerStream {
       holdRecords(log.getAppliedIndex());
     }
     sendOrder(
-        isUrgent() ? Append.Order.DOWNLOAD_SNAPSHOT_URGENTLY : Append.Order.DOWNLOAD_SNAPSHOT);
+        primary.getMembership().isCommitBlockedOn(this)
+            ? Append.Order.DOWNLOAD_SNAPSHOT_URGENTLY
+            : Append.Order.DOWNLOAD_SNAPSHOT);
   }
 
   private void sendOrder(Append.Order order) {

@@ -103,7 +103,7 @@ public final class Membership {
     for (FollowerStream stream : streams) {
       if (missingCount > 0
           && !stream.getLink().isDiskNearlyFull()
-          && (isRequired(stream) || isComplete(stream))) {
+          && (isRequired(stream) || isCaughtUp(stream))) {
         missingCount--;
       }
     }
@@ -127,6 +127,14 @@ public final class Membership {
     Acknowledgement acknowledgement = learner.getLastAcknowledgement();
     return acknowledgement != null
         && acknowledgement.status() == Acknowledgement.Status.SYNCED
+        && isCaughtUp(learner);
+  }
+
+  /** Like {@link #isComplete}, whatever its history. */
+  public boolean isCaughtUp(FollowerStream learner) {
+    Acknowledgement acknowledgement = learner.getLastAcknowledgement();
+    return acknowledgement != null
+        && acknowledgement.status() != Acknowledgement.Status.RESEND
         && learner.isStreaming()
         && !learner.getLink().isSuspected();
   }

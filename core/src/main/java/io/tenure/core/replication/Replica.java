@@ -391,11 +391,6 @@ public final class Replica implements ReplicaLog.Listener {
     return config != null && config.inSync().contains(self);
   }
 
-  /** Lets a blocked partition catch this replica up from the log, because no snapshot fits. */
-  public void allowLongReplay() {
-    reserveGuard.allowLongReplay();
-  }
-
   ReserveGuard getReserveGuard() {
     return reserveGuard;
   }

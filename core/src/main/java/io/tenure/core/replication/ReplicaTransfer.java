@@ -34,12 +34,15 @@ public interface ReplicaTransfer {
   void cancelSnapshotDownload();
 
   /**
-   * Returns whether a nearly full disk has room for {@code byteCount} more bytes of missed records,
-   * which make {@code totalBytes}, and counts them against all partitions if so.
+   * Returns whether a nearly full disk takes {@code byteCount} more bytes of missed records instead
+   * of a snapshot, and counts them against all partitions if so.
    *
-   * @param lastResort whether no snapshot fits, so that only a sixteenth of the reserve stays free
+   * @param remainingBytes an estimate of the missed records, including these
    */
-  boolean tryReserveReplay(long byteCount, long totalBytes, boolean lastResort);
+  boolean tryReserveReplay(long byteCount, long replayedBytes, long remainingBytes);
+
+  /** Returns whether this learner needs a snapshot that fits neither now nor soon. */
+  boolean isSnapshotRefused();
 
   /** Starts to delete the replica, and returns false if it is empty already. */
   boolean deleteData();

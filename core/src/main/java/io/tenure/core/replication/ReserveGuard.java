@@ -53,7 +53,7 @@ final class ReserveGuard {
   private long snapshotIndex;
 
   private long replayedBytes;
-  private boolean longReplayAllowed;
+
   private long discardNanos;
   private boolean checkScheduled;
 
@@ -71,7 +71,7 @@ final class ReserveGuard {
       state = state == State.STREAMING ? state : State.NEEDED;
       return admitReplay(link, append);
     }
-    longReplayAllowed = false;
+
     if (state == State.NEEDED && !(link.isReserveLow() && replica.isSpareLearner())) {
       state = State.STREAMING;
     }
@@ -114,10 +114,6 @@ final class ReserveGuard {
     return false;
   }
 
-  void allowLongReplay() {
-    longReplayAllowed = true;
-  }
-
   /** Replaces a long replay by a snapshot, which may be far smaller, and can be abandoned. */
   private boolean admitReplay(PrimaryLink link, Append append) {
     if (append.awaitsJoin()
@@ -129,11 +125,15 @@ final class ReserveGuard {
       replayedBytes = 0;
       return true;
     }
+    long missedCount = append.commitIndex() - append.previous().index();
+    if (append.records().isEmpty() || replica.getLog().getCommitIndex() >= append.commitIndex()) {
+      return true;
+    }
     long byteCount = append.records().stream().mapToLong(LogRecord::getSize).sum();
-    replayedBytes += byteCount;
-    if (append.records().isEmpty()
-        || replica.getLog().getCommitIndex() >= append.commitIndex()
-        || replica.getTransfer().tryReserveReplay(byteCount, replayedBytes, longReplayAllowed)) {
+    long remainingBytes =
+        (long) (byteCount * Math.clamp((double) missedCount / append.records().size(), 1, 1 << 30));
+    if (replica.getTransfer().tryReserveReplay(byteCount, replayedBytes, remainingBytes)) {
+      replayedBytes += byteCount;
       return true;
     }
     return requestUrgentSnapshot(link, append);

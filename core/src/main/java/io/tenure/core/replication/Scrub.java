@@ -60,17 +60,36 @@ final class Scrub {
     long nowNanos = node.loop().getNanos();
     List<Member> inSync = membership.getConfig().inSync();
     if (index <= afterIndex || !Set.copyOf(members).equals(Set.copyOf(inSync))) {
-      // Not the present time: isDue gets the earlier reading at which the node's tick began.
-      dueNanos = Long.MIN_VALUE;
+      makeDue();
       return false;
     }
     if (digests.size() < members.size()
         && nowNanos - startNanos >= retryNanos
         && nowNanos < dueNanos) {
       retryNanos *= 2;
-      dueNanos = Long.MIN_VALUE;
+      makeDue();
     }
     return agreedIndex > afterIndex;
+  }
+
+  private void makeDue() {
+    if (dueNanos != Long.MIN_VALUE) {
+      // Not the present time: isDue gets the earlier reading at which the node's tick began.
+      dueNanos = Long.MIN_VALUE;
+      requestMaintenance();
+    }
+  }
+
+  /** Spares a move the wait for the next periodic review. */
+  private void requestMaintenance() {
+    node.loop()
+        .execute(
+            () -> {
+              Primary primary = replica.getPrimary();
+              if (primary != null) {
+                primary.runMaintenance(node.loop().getNanos());
+              }
+            });
   }
 
   void start(long scrubIndex, long nowNanos) {
@@ -130,6 +149,9 @@ final class Scrub {
     agreedIndex = outvoted.isEmpty() ? index : 0;
     if (outvoted.isEmpty()) {
       copyReports.forEach(this::confirmCopy);
+      if (membership.hasLearner()) {
+        requestMaintenance();
+      }
       return;
     }
     node.counters().increment(Counters.Event.SCRUB_MISMATCHES);

@@ -1,6 +1,7 @@
 package io.tenure.core.state;
 
 import io.tenure.core.store.DataDamagedException;
+import io.tenure.core.store.ReplicaSize;
 import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.log.LogRecord;
 import java.util.List;
@@ -59,6 +60,12 @@ public interface PartitionState {
 
   /** Sets what a snapshot read or a digest calls, instead of its callback, when it finds damage. */
   void setDamageListener(Consumer<DataDamagedException> listener);
+
+  /** Estimates what a copy of the state would take. */
+  ReplicaSize estimateSize();
+
+  /** Estimates the disk space that the state and a staged snapshot take now. */
+  long estimateStoredBytes();
 
   /** Captures the state at the applied position. */
   SnapshotSource openSnapshot();

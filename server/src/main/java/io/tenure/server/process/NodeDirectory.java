@@ -148,6 +148,7 @@ final class NodeDirectory implements NodeStorage, Closeable {
     StateStore store =
         StateStores.openStore(getStatePath(), context.clusterId(), context.settings());
     Objects.requireNonNull(logStore).setCompactionSource(store::getCompactionBytes);
+    logStore.setGarbageSource(store::getGarbageBytes);
     return store;
   }
 

@@ -141,6 +141,11 @@ public final class FileSystemDirectory implements Directory {
   }
 
   @Override
+  public long getVolumeId() throws IOException {
+    return (Long) Files.getAttribute(path, "unix:dev");
+  }
+
+  @Override
   public String toString() {
     return path.toString();
   }

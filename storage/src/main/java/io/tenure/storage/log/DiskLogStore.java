@@ -333,7 +333,7 @@ public final class DiskLogStore implements LogStore, Closeable {
 
   @Override
   public DiskUsage getDiskUsage() {
-    return space.getUsage();
+    return space.getUsage(retention.getTotalBytes(), bootId);
   }
 
   @Override
@@ -430,6 +430,11 @@ public final class DiskLogStore implements LogStore, Closeable {
    */
   public void setCompactionSource(LongSupplier source) {
     space.setCompactionSource(source);
+  }
+
+  /** Counts {@link io.tenure.runtime.StateStore#getGarbageBytes} as reclaimable. */
+  public void setGarbageSource(LongSupplier source) {
+    space.setGarbageSource(source);
   }
 
   /**

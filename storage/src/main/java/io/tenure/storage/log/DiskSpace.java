@@ -5,6 +5,7 @@ import io.tenure.core.store.DiskUsage;
 import io.tenure.runtime.Directory;
 import io.tenure.runtime.Worker;
 import java.io.IOException;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -23,18 +24,22 @@ final class DiskSpace {
    *
    * @param compactionBytes the part of {@code stateBytes} that the state store needs for itself
    */
-  record FreeSpace(long journalBytes, long stateBytes, long compactionBytes) {}
+  record FreeSpace(long journalBytes, long stateBytes, long compactionBytes, long garbageBytes) {}
 
   private final Directory directory;
   private final Directory stateDirectory;
   private final long totalBytes;
   private final long reserveBytes;
-  private final long stateTotalBytes;
+  private final long stateVolumeId;
+  private final boolean sharesVolume;
   private final long stateReserveBytes;
   private long freeBytes = Long.MAX_VALUE;
   private long stateFreeBytes = Long.MAX_VALUE;
   private long compactionBytes;
+  private long garbageBytes;
+  private long measurementCount;
   private volatile LongSupplier compactionSource = () -> 0;
+  private volatile LongSupplier garbageSource = () -> 0;
 
   DiskSpace(NodeSettings settings, Directory directory, Directory stateDirectory)
       throws IOException {
@@ -42,8 +47,9 @@ final class DiskSpace {
     this.stateDirectory = stateDirectory;
     totalBytes = directory.getTotalBytes();
     reserveBytes = settings.computeDiskReserveBytes(totalBytes);
-    stateTotalBytes = stateDirectory.getTotalBytes();
-    stateReserveBytes = settings.computeDiskReserveBytes(stateTotalBytes);
+    stateReserveBytes = settings.computeDiskReserveBytes(stateDirectory.getTotalBytes());
+    stateVolumeId = stateDirectory.getVolumeId();
+    sharesVolume = directory.getVolumeId() == stateVolumeId;
     setFreeSpace(measureFreeSpace());
   }
 
@@ -51,10 +57,17 @@ final class DiskSpace {
     compactionSource = source;
   }
 
+  void setGarbageSource(LongSupplier source) {
+    garbageSource = source;
+  }
+
   /** Blocks. Thread-safe. */
   FreeSpace measureFreeSpace() throws IOException {
     return new FreeSpace(
-        directory.getFreeBytes(), stateDirectory.getFreeBytes(), compactionSource.getAsLong());
+        directory.getFreeBytes(),
+        stateDirectory.getFreeBytes(),
+        compactionSource.getAsLong(),
+        garbageSource.getAsLong());
   }
 
   /**
@@ -78,14 +91,20 @@ final class DiskSpace {
   }
 
   void setFreeBytes(long newFreeBytes) {
-    setFreeSpace(new FreeSpace(newFreeBytes, stateFreeBytes, compactionBytes));
+    applyFreeSpace(new FreeSpace(newFreeBytes, stateFreeBytes, compactionBytes, garbageBytes));
   }
 
   void setFreeSpace(FreeSpace measured) {
+    measurementCount++;
+    applyFreeSpace(measured);
+  }
+
+  private void applyFreeSpace(FreeSpace measured) {
     boolean wasNearlyFull = isNearlyFull();
     freeBytes = measured.journalBytes();
     stateFreeBytes = measured.stateBytes();
     compactionBytes = measured.compactionBytes();
+    garbageBytes = measured.garbageBytes();
     if (isNearlyFull() && !wasNearlyFull) {
       if (freeBytes < reserveBytes) {
         LOGGER.warn(
@@ -120,12 +139,15 @@ final class DiskSpace {
     return freeBytes - 2 * reserveBytes;
   }
 
-  DiskUsage getUsage() {
+  DiskUsage getUsage(long archiveBytes, UUID bootId) {
     return new DiskUsage(
-        Math.max(0, stateTotalBytes - stateFreeBytes),
+        Math.min(freeBytes, stateFreeBytes),
         stateFreeBytes - compactionBytes - stateReserveBytes,
         stateReserveBytes,
-        Math.min(freeBytes, stateFreeBytes));
+        garbageBytes + (sharesVolume ? archiveBytes : 0),
+        archiveBytes,
+        bootId.getLeastSignificantBits() ^ bootId.getMostSignificantBits() ^ stateVolumeId,
+        measurementCount);
   }
 
   boolean isNearlyFull() {

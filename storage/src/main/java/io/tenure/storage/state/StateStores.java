@@ -27,12 +27,14 @@ public final class StateStores {
   public static StateStore openStore(Path path, UUID clusterId, NodeSettings settings)
       throws IOException {
     long indexBytes = settings.stateMemoryBytes * 2 / 3;
+    long totalBytes = FileSystemDirectory.open(path).getTotalBytes();
+    long reserveBytes = settings.computeDiskReserveBytes(totalBytes);
     // The recommended settings leave about twice state_memory_bytes to the page cache.
     ValueLogOptions options =
         new ValueLogOptions(
-            indexBytes, ValueLogOptions.MAX_SEGMENT_BYTES, 2 * settings.stateMemoryBytes);
-    long reserveBytes =
-        settings.computeDiskReserveBytes(FileSystemDirectory.open(path).getTotalBytes());
+            indexBytes,
+            ValueLogOptions.computeSegmentBytes(totalBytes, reserveBytes),
+            2 * settings.stateMemoryBytes);
     return openStore(
         path, clusterId, settings.stateMemoryBytes - indexBytes, reserveBytes, options);
   }

@@ -8,6 +8,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Counts the key rows that the index lacks. That takes a scan of the ordered store, so it runs only
@@ -15,6 +16,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
  */
 final class InlineRowCounter {
   private static final int STEP_ROWS = 8192;
+  private static final long RECOUNT_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(10);
 
   /** The cost of starting a scan, in rows. */
   private static final int SEEK_ROWS = 2;
@@ -35,6 +37,7 @@ final class InlineRowCounter {
   private final Queue<Count> queue = new ConcurrentLinkedQueue<>();
   private final Map<Long, Count> countsByGroupId = new ConcurrentHashMap<>();
   private final Map<Long, RowUsage> resultsByGroupId = new ConcurrentHashMap<>();
+  private final Map<Long, Long> requestNanosByGroupId = new ConcurrentHashMap<>();
   private int remainingRows;
 
   InlineRowCounter(StateStore ordered) {
@@ -52,6 +55,17 @@ final class InlineRowCounter {
     return lastResult != null
         ? CompletableFuture.completedFuture(lastResult)
         : (running == null ? count : running).result;
+  }
+
+  /** Returns the last result, or none, and starts a count if the last one began minutes ago. */
+  RowUsage getRecentCount(long groupId) {
+    long nowNanos = System.nanoTime();
+    Long requestNanos = requestNanosByGroupId.get(groupId);
+    if (requestNanos == null || nowNanos - requestNanos >= RECOUNT_INTERVAL_NANOS) {
+      requestNanosByGroupId.put(groupId, nowNanos);
+      var _ = requestCount(groupId);
+    }
+    return resultsByGroupId.getOrDefault(groupId, RowUsage.NONE);
   }
 
   void runStep() {

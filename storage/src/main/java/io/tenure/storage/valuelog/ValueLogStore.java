@@ -32,6 +32,9 @@ import org.slf4j.LoggerFactory;
  * log. <b>It must call {@link #syncValues} before it makes a batch durable.</b>
  */
 public final class ValueLogStore implements StateStore {
+  /** An estimate of a row's key and index entry in the ordered store. */
+  private static final int ORDERED_BYTES_PER_ROW = 48;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(ValueLogStore.class);
 
   /** The collector's pause after each chunk, at a pressure of 1. It is 0 from 1.5 on. */
@@ -197,6 +200,24 @@ public final class ValueLogStore implements StateStore {
   @Override
   public void flush() throws IOException {
     index.flushChanges(/* paced= */ false);
+  }
+
+  @Override
+  public long estimateKeyBytes(byte[] sectionStart) {
+    RowGroup group = index.findGroup(sectionStart);
+    RowUsage indexed = group == null ? RowUsage.NONE : group.getUsage();
+    return indexed.byteCount()
+        + indexed.rowCount() * ORDERED_BYTES_PER_ROW
+        + (group != null && !group.hasInlineRows
+            ? 0
+            : inlineRows.getRecentCount(RowGroup.computeId(sectionStart)).byteCount());
+  }
+
+  @Override
+  public long getGarbageBytes() {
+    return log.getSegments().stream()
+        .mapToLong(segment -> Math.max(0, segment.byteCount - segment.liveBytes.get()))
+        .sum();
   }
 
   @Override

@@ -28,6 +28,7 @@ public final class MemoryStateStore implements StateStore {
   private int sharingViewCount;
 
   private int openViewCount;
+  private long storedBytes;
   private BooleanSupplier blocksReads = () -> false;
 
   /** Sets whether each call of {@link #tryGetValue} has no answer. */
@@ -152,7 +153,26 @@ public final class MemoryStateStore implements StateStore {
   public synchronized MemoryStateStore copyStore() {
     MemoryStateStore copy = new MemoryStateStore();
     copy.rows.putAll(rows);
+    copy.storedBytes = storedBytes;
     return copy;
+  }
+
+  /** Returns the size of all keys and values. */
+  public synchronized long getStoredBytes() {
+    return storedBytes;
+  }
+
+  @Override
+  public synchronized long estimateKeyBytes(byte[] sectionStart) {
+    byte[] sectionEnd = sectionStart.clone();
+    sectionEnd[sectionEnd.length - 1]++;
+    return rows.subMap(sectionStart, sectionEnd).entrySet().stream()
+        .mapToLong(row -> getRowBytes(row.getKey(), row.getValue()))
+        .sum();
+  }
+
+  private static long getRowBytes(byte[] key, byte @Nullable [] value) {
+    return value == null ? 0 : (long) key.length + value.length;
   }
 
   public synchronized int getRowCount() {
@@ -180,6 +200,8 @@ public final class MemoryStateStore implements StateStore {
       rows = new TreeMap<>(rows);
       sharingViewCount = 0;
     }
-    return new PreviousRow(key, value == null ? rows.remove(key) : rows.put(key, value));
+    byte[] previous = value == null ? rows.remove(key) : rows.put(key, value);
+    storedBytes += getRowBytes(key, value) - getRowBytes(key, previous);
+    return new PreviousRow(key, previous);
   }
 }

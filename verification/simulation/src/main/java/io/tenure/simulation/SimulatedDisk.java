@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 
 /**
  * A machine's disk: latency, capacity and faults, shared by its directories.
@@ -24,6 +25,7 @@ public final class SimulatedDisk {
   private long minSyncNanos = 100_000;
   private long maxSyncNanos = 1_000_000;
   private long totalBytes = 1L << 40;
+  private LongSupplier externalBytes = () -> 0;
   private boolean syncStuck;
   private boolean syncFailing;
   private long callsUntilFault = -1;
@@ -74,8 +76,13 @@ public final class SimulatedDisk {
     return totalBytes;
   }
 
+  /** Counts data that is kept elsewhere, as by a {@link MemoryStateStore}, as used space. */
+  public void setExternalBytes(LongSupplier externalBytes) {
+    this.externalBytes = externalBytes;
+  }
+
   public long getUsedBytes() {
-    long usedBytes = 0;
+    long usedBytes = externalBytes.getAsLong();
     for (SimulatedDirectory directory : directoriesByName.values()) {
       usedBytes += directory.getUsedBytes();
     }

@@ -51,6 +51,11 @@ record DelayedStateStore(
   }
 
   @Override
+  public long estimateKeyBytes(byte[] sectionStart) {
+    return store.estimateKeyBytes(sectionStart);
+  }
+
+  @Override
   public void flush() throws IOException {
     directory.sync();
     store.flush();

@@ -59,6 +59,7 @@ final class SimulatedNodeStorage implements NodeStorage {
     this.cluster = cluster;
     this.node = node;
     this.random = cluster.getSimulation().getRandom();
+    node.getDisk().setExternalBytes(() -> stateStore.getStoredBytes());
   }
 
   @Override

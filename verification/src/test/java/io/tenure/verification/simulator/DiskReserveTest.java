@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.client.TenureClient;
 import io.tenure.core.Counters;
+import io.tenure.core.replication.message.TransferRequest;
 import io.tenure.protocol.FrameTypes;
 import java.time.Duration;
 import java.util.List;
@@ -38,6 +39,32 @@ class DiskReserveTest {
     cluster.awaitHealthy();
     assertThat(cluster.getConfig(0).inSync()).contains(fullNode.getMember());
     assertThat(fullNode.getCounters().getCount(Counters.Event.SNAPSHOTS_INSTALLED)).isOne();
+  }
+
+  @Test
+  void rebuiltReplicaRelievesFullDiskBeforeItHasTheHistory() {
+    putRandomValues(/* putCount= */ 200, /* keyCount= */ 2);
+    cluster
+        .getFrameRules()
+        .holdFrames(
+            frame ->
+                frame.type() == FrameTypes.TRANSFER_REQUEST
+                    && TransferRequest.decode(frame.body()).content()
+                        == TransferRequest.Content.HISTORY);
+    SimulatedNode rebuilt = secondaries.getLast();
+    rebuilt.kill();
+    rebuilt.wipeDisk();
+    rebuilt.start();
+    cluster.runFor(SETTLE_TIME);
+    assertThat(cluster.getConfig(0).inSync()).doesNotContain(rebuilt.getMember());
+
+    fullNode.setFreeBytes(RESERVE_BYTES / 4);
+
+    for (int count = 0; count < 100; count++) {
+      cluster.awaitResult(client.putAsync("key", "value"));
+      cluster.runFor(Duration.ofMillis(50));
+    }
+    assertThat(cluster.getConfig(0).inSync()).contains(rebuilt.getMember());
   }
 
   @Test
@@ -143,7 +170,7 @@ class DiskReserveTest {
 
   @Test
   void neededNodeReplaysMissedRecordsIfOnlyTheyFit() {
-    joinByReplayAfterSnapshotTimeout();
+    joinByReplayAfterRefusedSnapshot();
 
     assertThat(fullNode.getCounters().getCount(Counters.Event.SNAPSHOTS_INSTALLED)).isZero();
     assertThat(fullNode.getCounters().getCount(Counters.Event.REPLICAS_DELETED)).isZero();
@@ -151,7 +178,7 @@ class DiskReserveTest {
 
   @Test
   void refusedRequestToDiscardDoesNotOutlastTheJoin() {
-    joinByReplayAfterSnapshotTimeout();
+    joinByReplayAfterRefusedSnapshot();
     fullNode.setFreeBytes(1L << 40);
     secondaries.getLast().start();
     cluster.runFor(SETTLE_TIME);
@@ -160,7 +187,7 @@ class DiskReserveTest {
     assertThat(fullNode.getCounters().getCount(Counters.Event.REPLICAS_DELETED)).isZero();
   }
 
-  private void joinByReplayAfterSnapshotTimeout() {
+  private void joinByReplayAfterRefusedSnapshot() {
     putRandomValues(/* putCount= */ 120, /* keyCount= */ 120);
     // The later rounds take the space that the deletion of history has freed.
     for (int round = 0; round < 3; round++) {
@@ -170,11 +197,8 @@ class DiskReserveTest {
     putRandomValues(/* putCount= */ 6, /* keyCount= */ 6);
     cluster.runUntil(() -> !cluster.getConfig(0).inSync().contains(fullNode.getMember()));
     secondaries.getLast().kill();
-    cluster.runFor(SETTLE_TIME.dividedBy(2));
-    assertThat(cluster.getConfig(0).inSync()).doesNotContain(fullNode.getMember());
-
     cluster.runUntil(
-        () -> cluster.getConfig(0).inSync().contains(fullNode.getMember()), Duration.ofSeconds(30));
+        () -> cluster.getConfig(0).inSync().contains(fullNode.getMember()), Duration.ofSeconds(3));
   }
 
   @ParameterizedTest

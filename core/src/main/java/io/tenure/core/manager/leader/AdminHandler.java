@@ -4,6 +4,7 @@ import io.tenure.core.manager.cluster.AdminAudit;
 import io.tenure.core.manager.cluster.ClusterState;
 import io.tenure.core.manager.cluster.ManagerMessages;
 import io.tenure.core.manager.cluster.NodeRules;
+import io.tenure.core.manager.placement.PlacementPlanner;
 import io.tenure.core.manager.proto.AdminReply;
 import io.tenure.core.manager.proto.AdminRequest;
 import io.tenure.core.manager.proto.AffectedPartitions;
@@ -53,6 +54,7 @@ final class AdminHandler {
   private final PartitionRecovery recovery;
   private final StatusCollector statusCollector;
   private final FeatureUpgrade upgrade;
+  private final PlacementPlanner planner;
 
   AdminHandler(
       EventLoop loop,
@@ -61,7 +63,9 @@ final class AdminHandler {
       ChangeQueue queue,
       PartitionRecovery recovery,
       StatusCollector statusCollector,
-      FeatureUpgrade upgrade) {
+      FeatureUpgrade upgrade,
+      PlacementPlanner planner) {
+    this.planner = planner;
     this.loop = loop;
     this.state = state;
     this.links = links;
@@ -198,6 +202,9 @@ final class AdminHandler {
       return;
     }
     String error = new NodeRules(state).findLifecycleRefusal(nodeId, lifecycle);
+    if (error == null && lifecycle == NodeLifecycle.DRAINING) {
+      error = planner.findDrainRefusal(nodeId, loop.getNanos());
+    }
     if (error != null) {
       replyError(callback, ErrorCode.CONDITION_FAILED, error);
       return;

@@ -104,7 +104,8 @@ public final class Leader {
     pendingProposalEpochs = new long[state.getPartitionCount()];
     statusCollector = new StatusCollector(loop, consensus, settings, state, links, planner);
     upgrade = new FeatureUpgrade(consensus, state, queue);
-    adminHandler = new AdminHandler(loop, state, links, queue, recovery, statusCollector, upgrade);
+    adminHandler =
+        new AdminHandler(loop, state, links, queue, recovery, statusCollector, upgrade, planner);
     loop.schedule(TICK_INTERVAL_NANOS, this::runTick);
   }
 
@@ -220,6 +221,11 @@ public final class Leader {
     }
     if (heartbeat.hasReplicas()) {
       session.replicas = heartbeat.getReplicas();
+      planner.recordRefusals(
+          member.nodeId(), session.replicas.getRefusedPartitionsList(), loop.getNanos());
+    }
+    if (heartbeat.hasSpace()) {
+      planner.recordSpace(member, heartbeat.getSpace());
     }
     heartbeat.getProposalsList().forEach(proposal -> submitProposal(member, proposal));
     session.hasHeartbeat = true;

@@ -22,6 +22,7 @@ import io.tenure.core.manager.proto.PrimaryProposal;
 import io.tenure.core.manager.proto.ReplicaReport;
 import io.tenure.core.manager.proto.Revocations;
 import io.tenure.core.manager.proto.ServerReport;
+import io.tenure.core.manager.proto.SpaceReport;
 import io.tenure.core.store.LogStore;
 import io.tenure.core.store.StoreCounter;
 import io.tenure.protocol.FrameTypes;
@@ -105,6 +106,7 @@ public final class NetworkManagerLink implements ManagerLink {
   private boolean incarnationSynced;
 
   private boolean heartbeatDeferred;
+  private boolean spaceReported;
   private long roundTripNanos;
   private long lastTimerNanos;
   private long nextHeartbeatNanos;
@@ -343,7 +345,19 @@ public final class NetworkManagerLink implements ManagerLink {
     if (incarnationSynced && loadSampler.isSampleDue(nowNanos)) {
       heartbeat.setLoad(loadSampler.takeSample(nowNanos, self, map, listener));
     }
+    if (heartbeat.hasLoad() || !spaceReported) {
+      spaceReported = true;
+      SpaceReport space = listener.createSpaceReport(this::isPrimary);
+      if (space != null) {
+        heartbeat.setSpace(space);
+      }
+    }
     sendRequest(LinkMessage.newBuilder().setHeartbeat(heartbeat));
+  }
+
+  private boolean isPrimary(int partition) {
+    PartitionConfig config = Objects.requireNonNull(map).findConfig(partition);
+    return config != null && config.primary().equals(self);
   }
 
   private void sendAttachRequest(long baseIncarnation) {
@@ -423,6 +437,7 @@ public final class NetworkManagerLink implements ManagerLink {
     attachTimeout.reset();
     sentReport = null;
     sentReplicaReport = null;
+    spaceReported = false;
     if (self == null) {
       self = member;
       if (logStore.getSyncedCounter().incarnation() < reply.getMinJournalIncarnation()) {

@@ -9,6 +9,7 @@ import io.tenure.core.manager.proto.Assignment;
 import io.tenure.core.manager.proto.Change;
 import io.tenure.core.manager.proto.LoadReport;
 import io.tenure.core.manager.proto.NodeLifecycle;
+import io.tenure.core.manager.proto.SpaceReport;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.PartitionConfig;
 import java.util.BitSet;
@@ -48,6 +49,9 @@ public final class PlacementPlanner {
 
   private static final long CONGESTED_REPAIR_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /** Spans several reports of a node's space, however short {@code rebuild_delay} is. */
+  private static final long MIN_SHORTAGE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private final ClusterState state;
   private final ManagerSettings settings;
   private final NodeHistory history;
@@ -57,6 +61,8 @@ public final class PlacementPlanner {
   private final RandomGenerator random;
   private final PartitionWeights weights;
   private final JoinProgress joinProgress;
+  private final SpaceTable spaceTable;
+  private final SpaceBalancer spaceBalancer;
   private final ReplicaBalancer replicaBalancer;
   private final PrimaryBalancer primaryBalancer;
   private long lastRoundNanos = -IDLE_INTERVAL_NANOS;
@@ -81,6 +87,9 @@ public final class PlacementPlanner {
         new PartitionWeights(
             state.getPartitionCount(), (double) settings.hotPartitionRequestsPerSecond);
     joinProgress = new JoinProgress(state);
+    spaceTable =
+        new SpaceTable(state, Math.max(MIN_SHORTAGE_NANOS, settings.rebuildDelay.toNanos()));
+    spaceBalancer = new SpaceBalancer(state);
     replicaBalancer = new ReplicaBalancer(state);
     primaryBalancer = new PrimaryBalancer(state, history, weights);
   }
@@ -102,7 +111,30 @@ public final class PlacementPlanner {
     joinProgress.onMapChanged(change);
     if (!change.previousNodes().isEmpty()) {
       replicaBalancer.onNodesChanged();
+      spaceBalancer.onNodesChanged();
     }
+  }
+
+  public void recordSpace(Member sender, SpaceReport report) {
+    spaceTable.recordReport(sender, report);
+  }
+
+  /** Replaces the partitions whose snapshots do not fit on the node. */
+  public void recordRefusals(int nodeId, List<Integer> partitions, long nowNanos) {
+    spaceTable.recordRefusals(nodeId, partitions, nowNanos);
+  }
+
+  /**
+   * Returns why the other nodes have no room for the node's replicas, or null. Those of a node that
+   * is down are rebuilt wherever they fit, drained or not.
+   */
+  public @Nullable String findDrainRefusal(int nodeId, long nowNanos) {
+    return state.isPlaced()
+            && state.isUp(nodeId)
+            && state.getNode(nodeId).getLifecycle() == NodeLifecycle.ACTIVE
+            && !state.getConfigsOfNode(nodeId).isEmpty()
+        ? new DrainCheck(state, new SpacePlan(state, spaceTable, nowNanos), nodeId).findRefusal()
+        : null;
   }
 
   public void recordLoad(Member sender, LoadReport report) {
@@ -164,7 +196,8 @@ public final class PlacementPlanner {
 
   private List<Assignment> planMaintenance(
       int[] availableNodeIds, ClusterCondition condition, long nowNanos) {
-    Plan plan = new Plan(state, availableNodeIds, isLinked);
+    Plan plan =
+        new Plan(state, availableNodeIds, isLinked, new SpacePlan(state, spaceTable, nowNanos));
     int slowdown = condition.massFailure() ? MASS_FAILURE_SLOWDOWN : 1;
     long repairDelayNanos =
         condition.outage()
@@ -214,6 +247,7 @@ public final class PlacementPlanner {
         .planRepairs(random.nextInt(state.getPartitionCount()));
     weights.updateWeights(nowNanos);
     if (!condition.outage()) {
+      spaceBalancer.planMoves(plan, moves, nowNanos);
       replicaBalancer.planMoves(plan, moves, nowNanos);
     }
     primaryBalancer.planHandovers(plan, moves, condition.isCongested(), nowNanos);

@@ -24,6 +24,7 @@ final class Plan {
   private final int[] availableNodeIds;
   private final BitSet available = new BitSet();
   private final int[] replicaCounts;
+  private final SpacePlan space;
 
   /** For each node, how many partitions it shares with each peer. */
   private final Int2IntCounterMap[] sharedCounts;
@@ -31,7 +32,8 @@ final class Plan {
   private final BitSet changedPartitions = new BitSet();
   private final List<Assignment> assignments = new ArrayList<>();
 
-  Plan(ClusterState state, int[] availableNodeIds, IntPredicate isLinked) {
+  Plan(ClusterState state, int[] availableNodeIds, IntPredicate isLinked, SpacePlan space) {
+    this.space = space;
     this.state = state;
     this.isLinked = isLinked;
     this.availableNodeIds = availableNodeIds;
@@ -40,7 +42,7 @@ final class Plan {
     sharedCounts = new Int2IntCounterMap[state.getNodeCount()];
     Arrays.setAll(sharedCounts, _ -> new Int2IntCounterMap(32, 0.65f, 0));
     for (int partition = 0; partition < state.getPartitionCount(); partition++) {
-      countTargets(state.getConfig(partition).assigned(), 1);
+      countReplicas(partition, state.getConfig(partition).assigned(), 1);
     }
   }
 
@@ -62,6 +64,10 @@ final class Plan {
   /** Returns the nodes that may be given replicas: those that are active, up and linked. */
   int[] getAvailableNodeIds() {
     return availableNodeIds;
+  }
+
+  SpacePlan getSpace() {
+    return space;
   }
 
   boolean isAvailable(int nodeId) {
@@ -93,8 +99,8 @@ final class Plan {
 
   void addAssignment(PartitionConfig config, List<Integer> assigned, int handoverTarget) {
     changedPartitions.set(config.partition());
-    countTargets(config.assigned(), -1);
-    countTargets(assigned, 1);
+    countReplicas(config.partition(), config.assigned(), -1);
+    countReplicas(config.partition(), assigned, 1);
     assignments.add(
         Assignment.newBuilder()
             .setPartition(config.partition())
@@ -108,7 +114,8 @@ final class Plan {
     return assignments;
   }
 
-  private void countTargets(List<Integer> assigned, int delta) {
+  private void countReplicas(int partition, List<Integer> assigned, int delta) {
+    space.countReplicas(partition, assigned, delta);
     for (int index = 0; index < ClusterSettings.REPLICA_COUNT; index++) {
       int nodeId = assigned.get(index);
       int peerId = assigned.get((index + 1) % ClusterSettings.REPLICA_COUNT);

@@ -13,19 +13,10 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * One round of replacing the targets that are down, stalled, leaving or in a shared failure domain,
- * and of unassigning surplus replicas.
+ * One round of replacing the targets that are down, stalled, full, leaving or in a shared failure
+ * domain, and of unassigning surplus replicas.
  */
 final class RepairPlanner {
-  /** Bounds the time for which one round occupies the event loop. */
-  private static final int MAX_RATED_CANDIDATES = 200_000;
-
-  /** The fraction of the mean replica count that one unit of scatter cost outweighs. */
-  private static final double SCATTER_COST_WEIGHT = 0.08;
-
-  /** Ranks a nearly full node last. It is then used only if the partition is blocked. */
-  private static final double FULL_DISK_COST = 1e9;
-
   private final ClusterState state;
   private final Plan plan;
   private final ReplicaMoves moves;
@@ -41,8 +32,6 @@ final class RepairPlanner {
   private final BitSet stalledNodeIds;
 
   private final JoinProgress joinProgress;
-
-  private int ratedCandidateCount;
 
   RepairPlanner(
       ClusterState state,
@@ -171,6 +160,7 @@ final class RepairPlanner {
           leavingNodeIds.get(targetId)
               || (stalledNodeIds.get(targetId) && needsReplica(config, targetId))
               || (blocked && down && !isAwaited(config, targetId))
+              || isRefused(config, targetId)
               || (!Plan.hasSurplus(config) && !moves.isAllowed(config, index, targetId));
       // A move to a node that is down is reversed. Any other target may only be restarting.
       boolean reversed = down && joinProgress.isNewReplica(config.partition(), targetId);
@@ -219,6 +209,16 @@ final class RepairPlanner {
         && config.inSync().stream().noneMatch(Member::isPlaceholder);
   }
 
+  /** An earlier member keeps its partition through a brief shortage, as through a restart. */
+  private boolean isRefused(PartitionConfig config, int targetId) {
+    return plan.getSpace().isRefusing(targetId)
+        && plan.getSpace()
+            .isRefused(
+                targetId,
+                config,
+                /* lasting= */ !joinProgress.isNewReplica(config.partition(), targetId));
+  }
+
   private boolean needsReplica(PartitionConfig config, int targetId) {
     return !state.isHealthyInSync(config, targetId) && JoinProgress.lacksReplica(state, config);
   }
@@ -232,37 +232,28 @@ final class RepairPlanner {
     return config.assigned().stream()
         .skip(ClusterSettings.REPLICA_COUNT)
         .filter(nodeId -> plan.isAvailable(nodeId) && canReplace(config, index, nodeId))
+        .filter(nodeId -> config.findInSync(nodeId) != null || !plan.getSpace().isRefusing(nodeId))
         .findFirst()
         .orElse(PartitionConfig.NO_NODE);
   }
 
   /**
-   * Returns the best unassigned node. If it is throttled the partition waits, because the next best
-   * would add peers.
+   * Returns the best unassigned node with room, or for a blocked partition the best of all. If it
+   * is throttled the partition waits, because the next best would add peers.
    */
   private int findNewReplacement(PartitionConfig config, int index, boolean blocked) {
-    if (ratedCandidateCount >= MAX_RATED_CANDIDATES) {
-      return PartitionConfig.NO_NODE;
-    }
-    ratedCandidateCount += plan.getAvailableNodeIds().length;
-    int bestId = PartitionConfig.NO_NODE;
-    double bestCost = Double.MAX_VALUE;
-    for (int nodeId : plan.getAvailableNodeIds()) {
-      if (plan.getReplicaCount(nodeId) < bestCost
-          && canReplace(config, index, nodeId)
-          && !config.assigned().contains(nodeId)) {
-        double cost =
-            plan.getReplicaCount(nodeId)
-                + SCATTER_COST_WEIGHT
-                    * moves.getMeanReplicaCount()
-                    * moves.getScatterCost(config, index, nodeId)
-                + (moves.hasDiskSpace(nodeId) ? 0 : FULL_DISK_COST);
-        if (cost < bestCost) {
-          bestId = nodeId;
-          bestCost = cost;
-        }
-      }
-    }
+    SpacePlan space = plan.getSpace();
+    boolean repair = JoinProgress.lacksReplica(state, config);
+    int bestId =
+        moves.findReceiver(
+            config,
+            index,
+            nodeId ->
+                canReplace(config, index, nodeId)
+                    && (blocked
+                        || (repair
+                            ? space.fitsRepair(nodeId, config.partition())
+                            : space.fitsMove(nodeId, config.partition()))));
     return bestId != PartitionConfig.NO_NODE && (blocked || moves.canReceive(bestId))
         ? bestId
         : PartitionConfig.NO_NODE;

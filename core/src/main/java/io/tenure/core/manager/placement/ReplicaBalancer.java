@@ -5,6 +5,7 @@ import io.tenure.core.manager.cluster.ClusterState;
 import io.tenure.protocol.map.PartitionConfig;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
@@ -14,9 +15,9 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Moves replicas to the nodes that have fewer than the mean. A move that adds peers needs a larger
- * difference between donor and receiver than one that does not, so a new node takes over whole
- * copysets.
+ * Moves replicas to the nodes that have fewer than the mean of their possible donors, as far as
+ * their space allows. A move that adds peers needs a larger difference between donor and receiver
+ * than one that does not, so a new node takes over whole copysets.
  */
 final class ReplicaBalancer {
   // The least difference in replica counts, as a fraction of the mean, that justifies each kind of
@@ -51,13 +52,11 @@ final class ReplicaBalancer {
   }
 
   void planMoves(Plan plan, ReplicaMoves moves, long nowNanos) {
-    double meanCount = moves.getMeanReplicaCount();
     int maxCount =
         Arrays.stream(plan.getAvailableNodeIds()).map(plan::getReplicaCount).max().orElse(0);
     IntPredicate needsReplicas =
         nodeId ->
-            plan.getReplicaCount(nodeId) < meanCount
-                && maxCount - plan.getReplicaCount(nodeId) >= getMinDifference(0, moves)
+            maxCount - plan.getReplicaCount(nodeId) >= getMinDifference(0, moves)
                 && moves.canReceive(nodeId)
                 && nowNanos >= nextSearchNanos[nodeId];
     Deque<Integer> receiverIds =
@@ -94,7 +93,11 @@ final class ReplicaBalancer {
    */
   private boolean moveReplica(
       Plan plan, ReplicaMoves moves, List<PartitionConfig> configs, int receiverId, long nowNanos) {
-    double meanCount = moves.getMeanReplicaCount();
+    double meanCount = computeMeanCount(plan, moves, configs, receiverId);
+    if (plan.getReplicaCount(receiverId) >= meanCount) {
+      nextSearchNanos[receiverId] = nowNanos + SEARCH_RETRY_NANOS;
+      return false;
+    }
     double minDonorCount = moves.isScatterBounded() ? MIN_DONOR_FRACTION * meanCount : meanCount;
     int bestCost = Integer.MAX_VALUE;
     PartitionConfig bestConfig = null;
@@ -107,7 +110,8 @@ final class ReplicaBalancer {
         int difference = donorCount - plan.getReplicaCount(receiverId);
         if (difference < 2
             || donorCount <= minDonorCount
-            || !moves.isAllowedForBalancing(config, index, receiverId)) {
+            || !moves.isAllowedForBalancing(config, index, receiverId)
+            || !plan.getSpace().allowsBalancing(config.partition(), donorId, receiverId)) {
           continue;
         }
         int cost = moves.getScatterCost(config, index, receiverId);
@@ -138,6 +142,38 @@ final class ReplicaBalancer {
       nextSearchNanos[receiverId] = nowNanos + SEARCH_RETRY_NANOS;
     }
     return bestConfig != null;
+  }
+
+  /**
+   * Returns the mean replica count of the receiver and the nodes that can give it a replica, which
+   * may be only those of its zone or host. It leaves out a node whose disk keeps its count low.
+   */
+  private static double computeMeanCount(
+      Plan plan, ReplicaMoves moves, List<PartitionConfig> configs, int receiverId) {
+    SpacePlan space = plan.getSpace();
+    BitSet donorIds = new BitSet();
+    donorIds.set(receiverId);
+    for (PartitionConfig config : configs) {
+      for (int index = 0; index < ClusterSettings.REPLICA_COUNT; index++) {
+        int donorId = config.assigned().get(index);
+        if (!donorIds.get(donorId) && moves.isAllowedForBalancing(config, index, receiverId)) {
+          donorIds.set(donorId);
+        }
+      }
+    }
+    // Other new nodes have no replica yet, but will get their share.
+    Arrays.stream(plan.getAvailableNodeIds())
+        .filter(nodeId -> plan.getReplicaCount(nodeId) == 0 && moves.acceptsReplicas(nodeId))
+        .forEach(donorIds::set);
+    return donorIds.stream()
+        .filter(
+            nodeId ->
+                space.isLightlyUsed(nodeId)
+                    || space.getUtilization(nodeId, 0) <= space.getUtilization(receiverId, 0)
+                    || plan.getReplicaCount(nodeId) >= moves.getMeanReplicaCount())
+        .map(plan::getReplicaCount)
+        .average()
+        .orElse(0);
   }
 
   /**

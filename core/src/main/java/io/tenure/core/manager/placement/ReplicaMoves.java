@@ -16,19 +16,35 @@ final class ReplicaMoves {
   /** The least scatter cost of a move that takes a node past the scatter width. */
   static final int OVERFLOW_COST = 3;
 
+  /** Bounds the time for which one round occupies the event loop. */
+  private static final int MAX_RATED_CANDIDATES = 200_000;
+
+  /** The fraction of the mean replica count that one unit of scatter cost outweighs. */
+  private static final double SCATTER_COST_WEIGHT = 0.08;
+
+  /** Ranks the nodes that are not lightly used after the others, by their utilization. */
+  private static final double UTILIZATION_COST = 1e6;
+
+  /** Ranks a node without room last. */
+  private static final double FULL_DISK_COST = 1e9;
+
   private final ClusterState state;
   private final Plan plan;
   private final FailureDomains expectedDomains;
   private final FailureDomains availableDomains;
-  private final IntPredicate acceptsReplicas;
+  private final IntPredicate hasDiskSpace;
   private final int maxMovesPerNode;
 
   /** Zero if the cluster is too small for the setting to matter. */
   private final int scatterWidth;
 
   private final double meanReplicaCount;
-  private final int[] incomingCounts;
-  private final int[] outgoingCounts;
+
+  /** For each node, the weights of its moves; see {@link SpacePlan#getMoveWeight}. */
+  private final double[] incomingWeights;
+
+  private final double[] outgoingWeights;
+  private int ratedCandidateCount;
 
   /**
    * Rates moves against the layout of {@code expectedNodeIds}: the available nodes, and those that
@@ -38,9 +54,9 @@ final class ReplicaMoves {
       ClusterState state,
       Plan plan,
       int[] expectedNodeIds,
-      IntPredicate acceptsReplicas,
+      IntPredicate hasDiskSpace,
       int maxMovesPerNode) {
-    this.acceptsReplicas = acceptsReplicas;
+    this.hasDiskSpace = hasDiskSpace;
     this.state = state;
     this.plan = plan;
     this.maxMovesPerNode = maxMovesPerNode;
@@ -52,8 +68,8 @@ final class ReplicaMoves {
             : 0;
     meanReplicaCount =
         Arrays.stream(expectedNodeIds).map(plan::getReplicaCount).average().orElse(0);
-    incomingCounts = new int[state.getNodeCount()];
-    outgoingCounts = new int[state.getNodeCount()];
+    incomingWeights = new double[state.getNodeCount()];
+    outgoingWeights = new double[state.getNodeCount()];
     for (int partition = 0; partition < state.getPartitionCount(); partition++) {
       PartitionConfig config = state.getConfig(partition);
       if (!Plan.hasSurplus(config) || !state.isHealthy(config.primary())) {
@@ -61,8 +77,7 @@ final class ReplicaMoves {
       }
       for (int nodeId : Plan.getTargets(config)) {
         if (state.isUp(nodeId) && !state.isHealthyInSync(config, nodeId)) {
-          incomingCounts[nodeId]++;
-          outgoingCounts[config.primary().nodeId()]++;
+          countMove(config, nodeId);
         }
       }
     }
@@ -97,21 +112,64 @@ final class ReplicaMoves {
   }
 
   boolean canSend(PartitionConfig config) {
-    return outgoingCounts[config.primary().nodeId()] < maxMovesPerNode;
+    return outgoingWeights[config.primary().nodeId()] < maxMovesPerNode;
   }
 
   boolean isReceiving(int nodeId) {
-    return incomingCounts[nodeId] > 0;
+    return incomingWeights[nodeId] > 0;
   }
 
   boolean canReceive(int nodeId) {
-    return incomingCounts[nodeId] < maxMovesPerNode
-        && hasDiskSpace(nodeId)
+    return incomingWeights[nodeId] < maxMovesPerNode
+        && acceptsReplicas(nodeId)
         && !state.isSuppressed(nodeId);
   }
 
+  boolean acceptsReplicas(int nodeId) {
+    return hasDiskSpace(nodeId) && !plan.getSpace().isRefusing(nodeId);
+  }
+
   boolean hasDiskSpace(int nodeId) {
-    return acceptsReplicas.test(nodeId);
+    return hasDiskSpace.test(nodeId);
+  }
+
+  /** Returns false once {@link #findReceiver} has used this round's time. */
+  boolean canRateCandidates() {
+    return ratedCandidateCount < MAX_RATED_CANDIDATES;
+  }
+
+  /**
+   * Returns the best unassigned node that {@code isCandidate} accepts as the target at {@code
+   * index}: a lightly used one with few replicas and no new peers, or else the least used.
+   */
+  int findReceiver(PartitionConfig config, int index, IntPredicate isCandidate) {
+    if (!canRateCandidates()) {
+      return PartitionConfig.NO_NODE;
+    }
+    ratedCandidateCount += plan.getAvailableNodeIds().length;
+    SpacePlan space = plan.getSpace();
+    long diskBytes = space.getSize(config.partition()).getDiskBytes();
+    int bestId = PartitionConfig.NO_NODE;
+    double bestCost = Double.MAX_VALUE;
+    for (int nodeId : plan.getAvailableNodeIds()) {
+      if (plan.getReplicaCount(nodeId) < bestCost
+          && isCandidate.test(nodeId)
+          && !config.assigned().contains(nodeId)) {
+        double utilization = space.getUtilization(nodeId, diskBytes);
+        boolean light =
+            utilization <= SpacePlan.LOW_UTILIZATION && space.fitsMove(nodeId, config.partition());
+        double cost =
+            plan.getReplicaCount(nodeId)
+                + SCATTER_COST_WEIGHT * meanReplicaCount * getScatterCost(config, index, nodeId)
+                + (light ? 0 : UTILIZATION_COST * (1 + Math.min(utilization, 100)))
+                + (acceptsReplicas(nodeId) ? 0 : FULL_DISK_COST);
+        if (cost < bestCost) {
+          bestId = nodeId;
+          bestCost = cost;
+        }
+      }
+    }
+    return bestId;
   }
 
   /**
@@ -142,7 +200,12 @@ final class ReplicaMoves {
     assigned.remove(Integer.valueOf(nodeId));
     assigned.add(assigned.set(index, nodeId));
     plan.addAssignment(config, assigned, config.handoverTarget());
-    incomingCounts[nodeId]++;
-    outgoingCounts[config.primary().nodeId()]++;
+    countMove(config, nodeId);
+  }
+
+  private void countMove(PartitionConfig config, int receiverId) {
+    double weight = plan.getSpace().getMoveWeight(config.partition());
+    incomingWeights[receiverId] += weight;
+    outgoingWeights[config.primary().nodeId()] += weight;
   }
 }

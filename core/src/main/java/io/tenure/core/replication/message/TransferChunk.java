@@ -1,10 +1,12 @@
 package io.tenure.core.replication.message;
 
+import io.tenure.core.store.ReplicaSize;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.log.LogRecord;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
+import io.tenure.runtime.Extensions;
 import io.tenure.runtime.Message;
 import java.util.List;
 
@@ -13,11 +15,24 @@ import java.util.List;
  * download.
  *
  * @param continued whether {@code snapshot} ends inside a row, which the next chunk continues
+ * @param size of the whole snapshot. Release 0.2.0 states none
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record TransferChunk(
-    LogPosition position, byte[] snapshot, List<LogRecord> history, boolean continued)
+    LogPosition position,
+    byte[] snapshot,
+    List<LogRecord> history,
+    boolean continued,
+    ReplicaSize size)
     implements Message {
+  private static final int DISK_BYTES_TAG = 90;
+  private static final int HEAP_BYTES_TAG = 91;
+
+  public TransferChunk(
+      LogPosition position, byte[] snapshot, List<LogRecord> history, boolean continued) {
+    this(position, snapshot, history, continued, ReplicaSize.NONE);
+  }
+
   public boolean isLast() {
     return snapshot.length == 0 && history.isEmpty();
   }
@@ -37,6 +52,8 @@ public record TransferChunk(
     writer.writeBytes(snapshot);
     writer.writeList(history, LogRecord::encode);
     writer.writeBoolean(continued);
+    Extensions.writeVarLong(writer, DISK_BYTES_TAG, size.diskBytes());
+    Extensions.writeVarLong(writer, HEAP_BYTES_TAG, size.heapBytes());
   }
 
   public static TransferChunk decode(ByteReader reader) {
@@ -44,6 +61,12 @@ public record TransferChunk(
         LogPosition.decode(reader),
         reader.readBytes(),
         reader.readList(LogRecord::decode),
-        reader.readBoolean());
+        reader.readBoolean(),
+        decodeSize(Extensions.decode(reader)));
+  }
+
+  private static ReplicaSize decodeSize(Extensions extensions) {
+    return new ReplicaSize(
+        extensions.getVarLong(DISK_BYTES_TAG), extensions.getVarLong(HEAP_BYTES_TAG));
   }
 }

@@ -25,7 +25,7 @@ public final class StateResources {
   public final Counters counters;
   public final RowCache cache;
   public final RowPrefetcher prefetcher;
-  final StateStore store;
+  public final StateStore store;
   final RowLoader loader;
   public final StoreWriter writer;
   public final RefusalTable refusals;

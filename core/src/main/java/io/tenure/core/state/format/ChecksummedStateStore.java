@@ -38,6 +38,11 @@ public final class ChecksummedStateStore implements StateStore {
   }
 
   @Override
+  public long estimateKeyBytes(byte[] sectionStart) {
+    return store.estimateKeyBytes(sectionStart);
+  }
+
+  @Override
   public List<byte @Nullable []> getValues(List<byte[]> keys) throws IOException {
     return getLeadingValues(keys, Long.MAX_VALUE);
   }

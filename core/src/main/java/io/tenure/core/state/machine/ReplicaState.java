@@ -9,6 +9,7 @@ import io.tenure.core.state.format.Keyspace;
 import io.tenure.core.state.leases.LeaseTable;
 import io.tenure.core.state.serving.PrimaryState;
 import io.tenure.core.store.DataDamagedException;
+import io.tenure.core.store.ReplicaSize;
 import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.log.LogRecord;
 import io.tenure.protocol.map.PartitionConfig;
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One replica's committed state and, while it serves, its {@link PrimaryState}. */
 final class ReplicaState implements PartitionState {
+  private static final long LEASE_OR_LOCK_BYTES = 200;
+
   private final StateResources resources;
   private Consumer<DataDamagedException> onDamage =
       damage -> {
@@ -134,6 +137,25 @@ final class ReplicaState implements PartitionState {
   public void setDamageListener(Consumer<DataDamagedException> listener) {
     onDamage = listener;
     committed.setDamageListener(listener);
+  }
+
+  @Override
+  public ReplicaSize estimateSize() {
+    return new ReplicaSize(
+        estimateKeyBytes(committed.keyspace) + committed.rows.getDirtyBytes(),
+        committed.requests.getEstimatedBytes()
+            + LEASE_OR_LOCK_BYTES
+                * ((long) committed.leases.getLeaseCount() + committed.leases.getLockCount()));
+  }
+
+  @Override
+  public long estimateStoredBytes() {
+    return estimateKeyBytes(committed.keyspace)
+        + (installer == null ? 0 : estimateKeyBytes(installer.getKeyspace()));
+  }
+
+  private long estimateKeyBytes(Keyspace keyspace) {
+    return resources.store.estimateKeyBytes(keyspace.getSectionStart(Keyspace.KEYS));
   }
 
   @Override

@@ -30,6 +30,10 @@ final class SnapshotInstaller implements PartitionState.SnapshotSink {
         () -> {});
   }
 
+  Keyspace getKeyspace() {
+    return keyspace;
+  }
+
   @Override
   public void writeChunk(byte[] chunk, Runnable onWritten) {
     Invariants.checkInvariant(

@@ -11,6 +11,7 @@ import io.tenure.core.manager.proto.Change;
 import io.tenure.core.manager.proto.Liveness;
 import io.tenure.core.manager.proto.LoadReport;
 import io.tenure.core.manager.proto.NodeLifecycle;
+import io.tenure.core.manager.proto.SpaceReport;
 import io.tenure.core.replication.HistoryState;
 import io.tenure.protocol.map.PartitionConfig;
 import java.time.Duration;
@@ -20,13 +21,17 @@ import java.util.HashSet;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a planner against a state machine, with primaries that complete every join and handover in
@@ -52,6 +57,13 @@ final class PlannerFixture {
   /** The mean lateness of every event loop, each of which uses 30% of a CPU. */
   Duration loopDelay = Duration.ofMillis(50);
 
+  /** Each node's capacity, which it reports with some noise. Null stands for release 0.2.0. */
+  @Nullable IntToLongFunction capacities;
+
+  IntUnaryOperator volumeIds = nodeId -> nodeId;
+  IntToLongFunction partitionBytes = _ -> 0;
+  long partitionHeapBytes;
+  long heapBytes = 1L << 30;
   boolean congested;
   int copyCount;
   int handoverCount;
@@ -133,7 +145,59 @@ final class PlannerFixture {
   }
 
   IntSummaryStatistics getReplicaCounts() {
-    return summarizeNodes(new Plan(state, new int[0], state::isUp)::getReplicaCount);
+    return summarizeNodes(this::countTargets);
+  }
+
+  int countTargets(int nodeId) {
+    return (int)
+        state.getConfigsOfNode(nodeId).stream()
+            .filter(config -> Plan.getTargets(config).contains(nodeId))
+            .count();
+  }
+
+  /** Returns the bytes of the replicas that are assigned to the node, surplus ones included. */
+  long getStoredBytes(int nodeId) {
+    return state.getConfigsOfNode(nodeId).stream()
+        .mapToLong(config -> partitionBytes.applyAsLong(config.partition()))
+        .sum();
+  }
+
+  PlacementPlanner getPlanner() {
+    return planner;
+  }
+
+  long getNanos() {
+    return nowNanos;
+  }
+
+  private void reportSpace() {
+    long[] storedBytes =
+        IntStream.range(0, state.getNodeCount()).mapToLong(this::getStoredBytes).toArray();
+    Map<Integer, Long> bytesByVolumeId = new HashMap<>();
+    for (int nodeId = 0; nodeId < storedBytes.length; nodeId++) {
+      bytesByVolumeId.merge(volumeIds.applyAsInt(nodeId), storedBytes[nodeId], Long::sum);
+    }
+    for (int nodeId = 0; nodeId < storedBytes.length; nodeId++) {
+      int volumeId = volumeIds.applyAsInt(nodeId);
+      long capacityBytes = Objects.requireNonNull(capacities).applyAsLong(nodeId);
+      SpaceReport.Builder report =
+          SpaceReport.newBuilder()
+              .setVolumeId(volumeId)
+              .setUsedBytes(storedBytes[nodeId])
+              .setSpareBytes(
+                  (long) (capacityBytes * random.nextDouble(0.995, 1.005))
+                      - bytesByVolumeId.getOrDefault(volumeId, 0L))
+              .setReserveBytes(capacityBytes / 20)
+              .setHeapBytes(heapBytes);
+      for (PartitionConfig config : state.getConfigsOfNode(nodeId)) {
+        report
+            .addReplicasBuilder()
+            .setPartition(config.partition())
+            .setDiskBytes(partitionBytes.applyAsLong(config.partition()))
+            .setHeapBytes(partitionHeapBytes);
+      }
+      planner.recordSpace(state.getMember(nodeId), report.build());
+    }
   }
 
   IntSummaryStatistics getPrimaryCounts() {
@@ -188,6 +252,9 @@ final class PlannerFixture {
     nowNanos += ROUND_INTERVAL.toNanos();
     for (int nodeId = 0; nodeId < state.getNodeCount(); nodeId++) {
       history.recordLoopLoad(nodeId, 0.3, loopDelay.toNanos(), nowNanos);
+    }
+    if (capacities != null) {
+      reportSpace();
     }
     observeChange(cluster.applyChanges(planner.planChanges(assessCondition(), nowNanos)));
     List<Change> proposals = new ArrayList<>();

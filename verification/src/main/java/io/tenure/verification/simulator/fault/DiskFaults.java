@@ -6,7 +6,7 @@ import java.util.List;
 
 /** The disk faults that lose no synced data: slow, stuck and failed syncs, and full disks. */
 final class DiskFaults {
-  private static final long UNLIMITED_FREE_BYTES = 1L << 40;
+  static final long UNLIMITED_FREE_BYTES = 1L << 40;
 
   private final FaultContext context;
 

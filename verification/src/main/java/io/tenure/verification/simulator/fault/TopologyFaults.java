@@ -26,15 +26,29 @@ final class TopologyFaults {
   List<Fault> listFaults() {
     return List.of(
         new Fault("added_node", _ -> addNode()),
+        new Fault("added_small_node", _ -> addSmallNode()),
         new Fault("drained_node", _ -> drainNode(context.choices.drawElement(cluster.getNodes()))),
         new Fault(
             "destroyed_node", _ -> destroyNode(context.choices.drawElement(cluster.getNodes()))));
   }
 
   private void addNode() {
-    if (cluster.getNodes().size() < cluster.getSpec().nodeCount + MAX_ADDED_NODES) {
+    if (canAddNode()) {
       cluster.addNode();
     }
+  }
+
+  /** Its disk holds some of the replicas or none, until the repair enlarges it. */
+  private void addSmallNode() {
+    if (canAddNode()) {
+      SimulatedNode node = cluster.addNode();
+      node.setFreeBytes(context.choices.drawLogUniform(64 << 10, 8 << 20));
+      context.scheduleRepair(() -> node.setFreeBytes(DiskFaults.UNLIMITED_FREE_BYTES));
+    }
+  }
+
+  private boolean canAddNode() {
+    return cluster.getNodes().size() < cluster.getSpec().nodeCount + MAX_ADDED_NODES;
   }
 
   private void drainNode(SimulatedNode node) {

@@ -32,6 +32,7 @@ public abstract class Invariant implements ClusterObserver {
         new AgesAreLowerBounds(cluster),
         new DeadlinesFollowAges(cluster),
         new HistoryIsKept(cluster),
+        new MovesFitDisks(cluster),
         new HistoryFloorIsJustified(cluster),
         new ScrubsFindNoMismatch(cluster));
   }
