@@ -188,12 +188,14 @@ final class GroupParticipant implements RaftReplica.Listener {
                         .setError(report.getSecurityError()))
                 .putAllSettings(report.getSettingsMap())
                 .setVersion(report.getVersion())
+                .setReusesNodeIds(report.getReusesNodeIds())
                 .setVoting(report.getPhase() == Phase.CURRENT && voters.contains(entry.member()))
                 .build());
       }
     }
     if (localMember != null) {
-      reports.put(localMember.address(), reportSupplier.get());
+      reports.put(
+          localMember.address(), reportSupplier.get().toBuilder().setReusesNodeIds(true).build());
     }
     reports.keySet().retainAll(getManagerAddresses());
     return reports;
@@ -634,6 +636,7 @@ final class GroupParticipant implements RaftReplica.Listener {
             .setSecurityError(reportSupplier.get().getSecurity().getError())
             .putAllSettings(reportSupplier.get().getSettingsMap())
             .setVersion(reportSupplier.get().getVersion())
+            .setReusesNodeIds(true)
             .setFenceTerm(recovery == null ? 0 : recovery.getFenceTerm())
             .addAllLostMembers(recovery == null ? List.of() : recovery.getLostMembers());
     if (store != null && !closed) {

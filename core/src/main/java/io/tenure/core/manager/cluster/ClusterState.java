@@ -158,14 +158,21 @@ public final class ClusterState {
     return nodes.get(nodeId).getProcess().getHost();
   }
 
-  /** Returns the newest node with {@code name}, or {@link PartitionConfig#NO_NODE}. */
+  /**
+   * Returns the node with {@code name}, or else the removed one with the highest id, or {@link
+   * PartitionConfig#NO_NODE}.
+   */
   public int findNodeId(String name) {
-    for (int nodeId = nodes.size() - 1; nodeId >= 0; nodeId--) {
+    int foundId = PartitionConfig.NO_NODE;
+    for (int nodeId = 0; nodeId < nodes.size(); nodeId++) {
       if (getNodeName(nodeId).equals(name)) {
-        return nodeId;
+        foundId = nodeId;
+        if (nodes.get(nodeId).getLifecycle() != NodeLifecycle.REMOVED) {
+          break;
+        }
       }
     }
-    return PartitionConfig.NO_NODE;
+    return foundId;
   }
 
   /** Returns the node under its current incarnation. */

@@ -42,6 +42,8 @@ public final class ClusterStateMachine {
     for (Change change : command.getChangesList()) {
       switch (change.getKindCase()) {
         case REGISTRATION -> nodeRules.applyRegistration(change.getRegistration());
+        case REUSING_REGISTRATION ->
+            nodeRules.applyReusingRegistration(change.getReusingRegistration());
         case LIVENESS -> nodeRules.applyLiveness(change.getLiveness());
         case SUPPRESSION -> nodeRules.applySuppression(change.getSuppression());
         case FEATURE_LEVEL ->

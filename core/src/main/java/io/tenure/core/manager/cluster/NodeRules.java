@@ -9,10 +9,15 @@ import io.tenure.core.manager.proto.NodeLifecycle;
 import io.tenure.core.manager.proto.NodeProcess;
 import io.tenure.core.manager.proto.NodeRecord;
 import io.tenure.core.manager.proto.Registration;
+import io.tenure.core.manager.proto.ReusingRegistration;
+import io.tenure.core.manager.proto.StoreRecord;
 import io.tenure.core.manager.proto.SuppressionChange;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.PartitionConfig;
+import java.nio.charset.StandardCharsets;
+import java.util.UUID;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The rules for registering nodes and for changing their liveness and lifecycle. */
@@ -29,8 +34,45 @@ public final class NodeRules {
     return nodeId == PartitionConfig.NO_NODE ? 0 : state.getNode(nodeId).getIncarnation();
   }
 
+  /**
+   * Returns the id of a removed node that a new node of {@code name} can take, or {@link
+   * PartitionConfig#NO_NODE}.
+   */
+  public int findReusableNodeId(String name) {
+    return IntStream.range(0, selectNodeId(name) == state.getNodeCount() ? state.getNodeCount() : 0)
+        .filter(this::isReusable)
+        .findFirst()
+        .orElse(PartitionConfig.NO_NODE);
+  }
+
+  private boolean isReusable(int nodeId) {
+    return state.getMap().getMode().hasLevel3()
+        && state.getNode(nodeId).getLifecycle() == NodeLifecycle.REMOVED
+        && state.getConfigsOfNode(nodeId).isEmpty();
+  }
+
+  /** Returns whether the store belonged to a removed node whose id another node has taken. */
+  public boolean isRemovedStore(String storeId) {
+    Long hash = hashStoreId(storeId);
+    return IntStream.range(0, state.getNodeCount())
+        .anyMatch(nodeId -> state.getNode(nodeId).getRemovedStoreHashesList().contains(hash));
+  }
+
+  private static long hashStoreId(String storeId) {
+    return UUID.nameUUIDFromBytes(storeId.getBytes(StandardCharsets.UTF_8))
+        .getLeastSignificantBits();
+  }
+
+  public static String formatRemoval(String name) {
+    return "node '%s' was removed from the cluster; to join again, start it with an empty data directory"
+        .formatted(name);
+  }
+
   /** Returns why {@code process} can never register, or null if it can. */
-  public @Nullable String findRegistrationError(NodeProcess process) {
+  @Nullable String findRegistrationError(NodeProcess process) {
+    if (isRemovedStore(process.getStoreId())) {
+      return formatRemoval(process.getName());
+    }
     if (process.getMaxFeatureLevel() < state.getFeatureLevel()) {
       return "the cluster's feature level is %d; node '%s' supports up to %d, so upgrade it"
           .formatted(state.getFeatureLevel(), process.getName(), process.getMaxFeatureLevel());
@@ -41,8 +83,7 @@ public final class NodeRules {
         continue;
       }
       if (owner.getLifecycle() == NodeLifecycle.REMOVED) {
-        return "node '%s' was removed from the cluster; to join again, start it with an empty data directory"
-            .formatted(state.getNodeName(nodeId));
+        return formatRemoval(state.getNodeName(nodeId));
       }
       if (!state.getNodeName(nodeId).equals(process.getName())) {
         // Under a new id the node would be assigned none of its replicas, and would delete them.
@@ -50,24 +91,27 @@ public final class NodeRules {
             .formatted(process.getName(), state.getNodeName(nodeId));
       }
     }
-    if (selectNodeId(process.getName()) == ClusterSettings.MAX_NODES) {
-      return "node '%s' exceeds the limit of %d nodes, which includes removed nodes"
-          .formatted(process.getName(), ClusterSettings.MAX_NODES);
-    }
     return null;
   }
 
   /**
    * Returns why the leader must not submit a registration for {@code request}, or null. A node
    * deletes the replicas that are not assigned to its id, so a store never changes its node id.
+   *
+   * @param reusesId whether a new node gets the id of a removed one
    */
-  public @Nullable String findRegistrationRefusal(AttachRequest request) {
+  public @Nullable String findRegistrationRefusal(AttachRequest request, boolean reusesId) {
     NodeProcess process = request.getProcess();
     String error = findRegistrationError(process);
     if (error != null) {
       return error;
     }
     int selectedId = selectNodeId(process.getName());
+    if (selectedId == ClusterSettings.MAX_NODES && !reusesId) {
+      return ("node '%s' exceeds the limit of %d nodes; the id of a removed node is reused at"
+                  + " feature level 3, while every manager runs")
+          .formatted(process.getName(), ClusterSettings.MAX_NODES);
+    }
     boolean hasRegistered =
         request.getCounter().getIncarnation() > 0 || request.getHighestMapVersion() > 0;
     boolean hasOtherOwner =
@@ -151,21 +195,54 @@ public final class NodeRules {
   }
 
   void applyRegistration(Registration registration) {
+    int nodeId = selectNodeId(registration.getProcess().getName());
+    if (nodeId < ClusterSettings.MAX_NODES) {
+      registerProcess(
+          registration,
+          nodeId,
+          nodeId < state.getNodeCount() ? state.getNode(nodeId) : NodeRecord.getDefaultInstance());
+    }
+  }
+
+  /**
+   * The new node continues the id's incarnations, so no message or configuration of the removed one
+   * can stand for it. Of that one's record, only the stores remain, which must never return.
+   */
+  void applyReusingRegistration(ReusingRegistration change) {
+    int nodeId = change.getNodeId();
+    if (selectNodeId(change.getRegistration().getProcess().getName()) != state.getNodeCount()
+        || !isReusable(nodeId)) {
+      return;
+    }
+    NodeRecord removed = state.getNode(nodeId);
+    NodeRecord.Builder remainder =
+        NodeRecord.newBuilder()
+            .setIncarnation(removed.getIncarnation())
+            .addAllRemovedStoreHashes(removed.getRemovedStoreHashesList());
+    Stream.concat(
+            removed.getStoresList().stream().map(StoreRecord::getStoreId),
+            removed.getStoreIdsByIncarnationMap().values().stream())
+        .mapToLong(NodeRules::hashStoreId)
+        .sorted()
+        .distinct()
+        .forEach(remainder::addRemovedStoreHashes);
+    registerProcess(change.getRegistration(), nodeId, remainder.build());
+  }
+
+  private void registerProcess(Registration registration, int nodeId, NodeRecord previous) {
     NodeProcess process = registration.getProcess();
     if (registration.getBaseIncarnation() != getBaseIncarnation(process.getName())
         || findRegistrationError(process) != null) {
       return;
     }
-    int nodeId = selectNodeId(process.getName());
-    NodeRecord previous =
-        nodeId < state.getNodeCount() ? state.getNode(nodeId) : NodeRecord.getDefaultInstance();
     if (previous.getProcess().getProcessId().equals(process.getProcessId())) {
       return;
     }
     NodeRecord.Builder node =
         previous.toBuilder()
             .setProcess(process)
-            .setIncarnation(registration.getBaseIncarnation() + 1)
+            .setIncarnation(
+                Math.max(registration.getBaseIncarnation(), previous.getIncarnation()) + 1)
             .setLiveness(Liveness.UP)
             .setDeclaredLost(false)
             .setSuppressed(false);

@@ -86,7 +86,7 @@ public final class Leader {
     queue = new ChangeQueue(loop, consensus, links, counters);
     publisher = new MapPublisher(loop, state);
     revocations = new RevocationRelay(state, links, queue);
-    registrar = new Registrar(state, links, publisher, queue);
+    registrar = new Registrar(consensus, state, links, publisher, queue);
     detector = new FailureDetector(state, links, history, queue);
     health = new HealthController(state, links, history, queue);
     recovery =
@@ -163,6 +163,7 @@ public final class Leader {
         publisher.cancelLargeDeltas(session);
       }
       if (node.incarnation() > 0
+          && node.lifecycle() != NodeInfo.Lifecycle.REMOVED
           && state.getNode(node.id()).getLossIncarnation() > node.incarnation()) {
         logger.warn(
             "Node {} has registered with an empty, damaged or old data directory, so its replicas"

@@ -1,5 +1,6 @@
 package io.tenure.core.manager.leader;
 
+import io.tenure.core.manager.Consensus;
 import io.tenure.core.manager.NodeDescriptor;
 import io.tenure.core.manager.cluster.ClusterState;
 import io.tenure.core.manager.cluster.ManagerMessages;
@@ -12,12 +13,15 @@ import io.tenure.core.manager.proto.LinkMessage;
 import io.tenure.core.manager.proto.LostHistory;
 import io.tenure.core.manager.proto.NodeProcess;
 import io.tenure.core.manager.proto.Registration;
+import io.tenure.core.manager.proto.ReusingRegistration;
+import io.tenure.core.manager.proto.ServerReport;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.NodeInfo;
 import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.runtime.Address;
 import io.tenure.runtime.MalformedDataException;
+import java.util.Map;
 import java.util.UUID;
 
 /**
@@ -27,13 +31,20 @@ import java.util.UUID;
  * from the leader. A dead process cannot, so its delayed request never supersedes its successor.
  */
 final class Registrar {
+  private final Consensus consensus;
   private final ClusterState state;
   private final NodeRules rules;
   private final NodeLinks links;
   private final MapPublisher publisher;
   private final ChangeQueue queue;
 
-  Registrar(ClusterState state, NodeLinks links, MapPublisher publisher, ChangeQueue queue) {
+  Registrar(
+      Consensus consensus,
+      ClusterState state,
+      NodeLinks links,
+      MapPublisher publisher,
+      ChangeQueue queue) {
+    this.consensus = consensus;
     this.state = state;
     this.rules = new NodeRules(state);
     this.links = links;
@@ -92,6 +103,12 @@ final class Registrar {
     }
     if (error == null) {
       attachSession(session, request, member);
+    } else if (rules.isRemovedStore(request.getProcess().getStoreId())) {
+      sendReply(
+          session,
+          AttachReply.newBuilder()
+              .setRejection(NodeRules.formatRemoval(request.getProcess().getName()))
+              .setRemoved(true));
     } else {
       boolean removed = node != null && node.lifecycle() == NodeInfo.Lifecycle.REMOVED;
       sendReply(session, AttachReply.newBuilder().setRejection(error).setRemoved(removed));
@@ -103,7 +120,9 @@ final class Registrar {
     int nodeId = state.findNodeId(process.getName());
     NodeProcess previous =
         nodeId == PartitionConfig.NO_NODE ? null : state.getNode(nodeId).getProcess();
-    String error = rules.findRegistrationRefusal(request);
+    int reusedId =
+        canReuseNodeIds() ? rules.findReusableNodeId(process.getName()) : PartitionConfig.NO_NODE;
+    String error = rules.findRegistrationRefusal(request, reusedId != PartitionConfig.NO_NODE);
     long baseIncarnation = rules.getBaseIncarnation(process.getName());
     if (error != null) {
       sendReply(session, AttachReply.newBuilder().setRejection(error));
@@ -115,13 +134,19 @@ final class Registrar {
       sendReply(session, AttachReply.newBuilder().setBaseIncarnation(baseIncarnation));
     } else {
       session.attachPending = true;
+      Registration.Builder registration =
+          Registration.newBuilder()
+              .setProcess(process)
+              .setBaseIncarnation(baseIncarnation)
+              .setCounter(request.getCounter());
       queue.submitChange(
-          Change.newBuilder()
-              .setRegistration(
-                  Registration.newBuilder()
-                      .setProcess(process)
-                      .setBaseIncarnation(baseIncarnation)
-                      .setCounter(request.getCounter())),
+          reusedId == PartitionConfig.NO_NODE
+              ? Change.newBuilder().setRegistration(registration)
+              : Change.newBuilder()
+                  .setReusingRegistration(
+                      ReusingRegistration.newBuilder()
+                          .setRegistration(registration)
+                          .setNodeId(reusedId)),
           applied -> {
             session.attachPending = false;
             if (applied && !session.isClosed()) {
@@ -131,6 +156,17 @@ final class Registrar {
             }
           });
     }
+  }
+
+  /** A manager of an earlier build would halt at such a registration. */
+  private boolean canReuseNodeIds() {
+    Map<Address, ServerReport> reports = consensus.getManagerReports();
+    return consensus.getMemberAddresses().stream()
+        .allMatch(
+            address ->
+                reports
+                    .getOrDefault(address, ServerReport.getDefaultInstance())
+                    .getReusesNodeIds());
   }
 
   /**

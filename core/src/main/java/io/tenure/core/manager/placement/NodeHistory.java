@@ -73,6 +73,11 @@ public final class NodeHistory {
           delayPrimaries(previous.id(), nowNanos);
           failedNodeIds.set(previous.id());
         }
+        if (previous.lifecycle() == NodeInfo.Lifecycle.REMOVED) {
+          // A new node has taken the id.
+          nodePenalties[previous.id()] = new Penalty();
+          failedNodeIds.clear(previous.id());
+        }
         if (!state.isCurrent(previous.toMember())) {
           slownessPenalties[previous.id()] = new Penalty(SLOWNESS_HALF_LIFE_NANOS);
         }

@@ -157,14 +157,16 @@ final class StoreRulesTest {
     AttachRequest.Builder request =
         AttachRequest.newBuilder().setProcess(cluster.createNextProcess(2).setStoreId("unlisted"));
     NodeRules rules = new NodeRules(state);
-    assertThat(rules.findRegistrationRefusal(request.build())).isNull();
+    assertThat(rules.findRegistrationRefusal(request.build(), /* reusesId= */ false)).isNull();
     request.getCounterBuilder().setIncarnation(1);
-    assertThat(rules.findRegistrationRefusal(request.build())).contains("was removed");
+    assertThat(rules.findRegistrationRefusal(request.build(), /* reusesId= */ false))
+        .contains("was removed");
 
     cluster.registerProcess(cluster.createNextProcess(2).setStoreId("new"), 2, StoreCounter.ZERO);
     assertThat(state.findNodeId("node-2")).isEqualTo(4);
     request.getProcessBuilder().setStoreId(STORE_ID);
-    assertThat(rules.findRegistrationRefusal(request.build())).contains("was removed");
+    assertThat(rules.findRegistrationRefusal(request.build(), /* reusesId= */ false))
+        .contains("was removed");
   }
 
   /** Lists the current incarnation of node 2 in {@code partition}, and returns it. */
