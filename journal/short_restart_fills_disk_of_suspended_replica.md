@@ -14,7 +14,7 @@ A partition replays at most an eighth of that measure. One snapshot at a time ma
 **What remains.** A model tester of this fix ran the script three times on saturated cores. Once the free space fell to 0.4 MiB, and returned to 8.3. The suspected cause is that the measure forgets admitted bytes after 2 s, before a slow node has written them.
 
 **A failed reproduction.** Eleven further runs on three saturated cores left at least 9.6 MiB. In the ten that logged them, the measurements of free space were at most 1.1 s apart, so none was stale.
-The measure is therefore unchanged. Another lead, by reading: the one large snapshot keeps the highest allowance that it has had, while replays take the same space.
+[A ledger](placement-by-bytes.md) has since replaced the measure. Another lead, by reading: the one large snapshot keeps the highest allowance that it has had, while replays take the same space.
 
 **Tests.** `neededReplicasOfManyPartitionsShareTheFreeSpace`, `neededNodeLeavesSpaceIfNeitherSnapshotNorMissedRecordsFit` and `neededNodeReplaysMissedRecordsIfOnlyTheyFit` of `DiskReserveTest`.
 

@@ -109,7 +109,7 @@ public final class NodeRules {
     int selectedId = selectNodeId(process.getName());
     if (selectedId == ClusterSettings.MAX_NODES && !reusesId) {
       return ("node '%s' exceeds the limit of %d nodes; the id of a removed node is reused at"
-                  + " feature level 3, while every manager runs")
+              + " feature level 3, while every manager runs")
           .formatted(process.getName(), ClusterSettings.MAX_NODES);
     }
     boolean hasRegistered =

@@ -36,12 +36,16 @@ final class ReplicaBalancer {
   /** Bounds the time for which one round occupies the event loop. */
   private static final int MAX_RATED_PARTITIONS = 131_072;
 
-  private static final long SEARCH_RETRY_NANOS = TimeUnit.SECONDS.toNanos(60);
+  // A search can fail for a brief cause, such as a lost link, so its retries start soon.
+  private static final long MIN_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MAX_RETRY_NANOS = TimeUnit.SECONDS.toNanos(60);
 
   private final ClusterState state;
 
   /** For each node, the time before which another search would find no move. */
   private final long[] nextSearchNanos = new long[ClusterSettings.MAX_NODES];
+
+  private final long[] retryNanos = new long[ClusterSettings.MAX_NODES];
 
   ReplicaBalancer(ClusterState state) {
     this.state = state;
@@ -95,7 +99,7 @@ final class ReplicaBalancer {
       Plan plan, ReplicaMoves moves, List<PartitionConfig> configs, int receiverId, long nowNanos) {
     double meanCount = computeMeanCount(plan, moves, configs, receiverId);
     if (plan.getReplicaCount(receiverId) >= meanCount) {
-      nextSearchNanos[receiverId] = nowNanos + SEARCH_RETRY_NANOS;
+      postponeSearch(receiverId, nowNanos);
       return false;
     }
     double minDonorCount = moves.isScatterBounded() ? MIN_DONOR_FRACTION * meanCount : meanCount;
@@ -138,10 +142,17 @@ final class ReplicaBalancer {
     }
     if (bestConfig != null) {
       moves.startMove(bestConfig, bestIndex, receiverId);
+      retryNanos[receiverId] = 0;
     } else if (bestCost == Integer.MAX_VALUE) {
-      nextSearchNanos[receiverId] = nowNanos + SEARCH_RETRY_NANOS;
+      postponeSearch(receiverId, nowNanos);
     }
     return bestConfig != null;
+  }
+
+  private void postponeSearch(int receiverId, long nowNanos) {
+    retryNanos[receiverId] =
+        Math.clamp(2 * retryNanos[receiverId], MIN_RETRY_NANOS, MAX_RETRY_NANOS);
+    nextSearchNanos[receiverId] = nowNanos + retryNanos[receiverId];
   }
 
   /**
