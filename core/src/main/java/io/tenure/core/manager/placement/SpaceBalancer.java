@@ -51,12 +51,17 @@ final class SpaceBalancer {
   }
 
   /**
-   * Returns whether a replica has a receiver that stays within {@code limitUtilization}, even if
-   * its move is throttled.
+   * Starts moves to nodes that stay within {@code limitUtilization}. Returns whether any has
+   * started or is throttled.
    */
   private boolean shedReplicas(
       Plan plan, ReplicaMoves moves, int donorId, double limitUtilization) {
     SpacePlan space = plan.getSpace();
+    double firstLimit = computeLimit(space, donorId, limitUtilization);
+    if (Arrays.stream(plan.getAvailableNodeIds())
+        .noneMatch(nodeId -> space.getUtilization(nodeId, 0) < firstLimit)) {
+      return false;
+    }
     List<PartitionConfig> configs =
         state.getConfigsOfNode(donorId).stream()
             .filter(config -> canMove(plan, config, donorId))
@@ -70,9 +75,12 @@ final class SpaceBalancer {
       if (!space.isOverloaded(donorId) || diskBytes == 0 || !moves.canRateCandidates()) {
         break;
       }
+      if (!moves.canSend(config)) {
+        found = true;
+        continue;
+      }
       int index = config.assigned().indexOf(donorId);
-      double maxUtilization =
-          Math.min(limitUtilization, space.getUtilization(donorId, 0) - MIN_UTILIZATION_GAIN);
+      double maxUtilization = computeLimit(space, donorId, limitUtilization);
       int receiverId =
           moves.findReceiver(
               config,
@@ -87,12 +95,14 @@ final class SpaceBalancer {
         if (!moves.canReceive(receiverId)) {
           break;
         }
-        if (moves.canSend(config)) {
-          moves.startMove(config, index, receiverId);
-        }
+        moves.startMove(config, index, receiverId);
       }
     }
     return found;
+  }
+
+  private static double computeLimit(SpacePlan space, int donorId, double limitUtilization) {
+    return Math.min(limitUtilization, space.getUtilization(donorId, 0) - MIN_UTILIZATION_GAIN);
   }
 
   /** The donor itself may be out of sync, because it is full. */
