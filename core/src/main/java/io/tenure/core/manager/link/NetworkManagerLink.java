@@ -70,6 +70,11 @@ public final class NetworkManagerLink implements ManagerLink {
   private static final long RESEND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long SAVE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long CONFLICT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long SPACE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** Keeps the measurement of many replicas below a thousandth of the event loop's time. */
+  private static final long SPACE_NANOS_PER_PRIMARY = TimeUnit.MILLISECONDS.toNanos(5);
+
   private static final long NEVER = Long.MAX_VALUE;
 
   private final EventLoop loop;
@@ -106,7 +111,7 @@ public final class NetworkManagerLink implements ManagerLink {
   private boolean incarnationSynced;
 
   private boolean heartbeatDeferred;
-  private boolean spaceReported;
+  private long nextSpaceReportNanos;
   private long roundTripNanos;
   private long lastTimerNanos;
   private long nextHeartbeatNanos;
@@ -345,11 +350,14 @@ public final class NetworkManagerLink implements ManagerLink {
     if (incarnationSynced && loadSampler.isSampleDue(nowNanos)) {
       heartbeat.setLoad(loadSampler.takeSample(nowNanos, self, map, listener));
     }
-    if (heartbeat.hasLoad() || !spaceReported) {
-      spaceReported = true;
+    if (nowNanos >= nextSpaceReportNanos) {
       SpaceReport space = listener.createSpaceReport(this::isPrimary);
       if (space != null) {
         heartbeat.setSpace(space);
+        nextSpaceReportNanos =
+            nowNanos
+                + Math.max(
+                    SPACE_INTERVAL_NANOS, SPACE_NANOS_PER_PRIMARY * space.getReplicasCount());
       }
     }
     sendRequest(LinkMessage.newBuilder().setHeartbeat(heartbeat));
@@ -437,7 +445,7 @@ public final class NetworkManagerLink implements ManagerLink {
     attachTimeout.reset();
     sentReport = null;
     sentReplicaReport = null;
-    spaceReported = false;
+    nextSpaceReportNanos = Long.MIN_VALUE;
     if (self == null) {
       self = member;
       if (logStore.getSyncedCounter().incarnation() < reply.getMinJournalIncarnation()) {
