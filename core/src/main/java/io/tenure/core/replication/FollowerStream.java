@@ -424,9 +424,15 @@ public final class FollowerStream {
         && (primary.getTransfer().getHistoryFloor() > 0 || !primary.needsHistoryOf(this))) {
       return true;
     }
+    // A log starts with a few tiny records of other kinds, which would distort the mean.
+    double meanBytes =
+        records.stream()
+            .filter(record -> record.getKind() == LogRecord.Kind.EFFECTS)
+            .mapToInt(LogRecord::getSize)
+            .average()
+            .orElse(records.getFirst().getSize());
     return sentPosition.index() <= membership.getConfig().generationIndex()
-        && missingCount * records.stream().mapToLong(LogRecord::getSize).sum() / records.size()
-            > MAX_INITIAL_CATCH_UP_BYTES;
+        && missingCount * meanBytes > MAX_INITIAL_CATCH_UP_BYTES;
   }
 
   private void holdRecords(long afterIndex) {
