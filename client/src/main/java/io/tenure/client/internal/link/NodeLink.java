@@ -249,7 +249,8 @@ public final class NodeLink extends Link {
 
   /** Notes that the map shows the node as down, or that a call has gone to another node instead. */
   public void markDown() {
-    downSinceLastFrame = ready;
+    // A started channel is ready at once, even while its predecessor's calls are sent again.
+    downSinceLastFrame = ready && startedChannel == null;
   }
 
   /**
@@ -462,6 +463,7 @@ public final class NodeLink extends Link {
     }
     onDemandPeer = null;
     startedChannel = null;
+    downSinceLastFrame = false;
     clock = null;
     ready = false;
     awaitingSample = false;

@@ -115,6 +115,20 @@ class SingleCallTest extends GatewayScenario {
   }
 
   @Test
+  void sendsEachCallOnceMoreAfterALongSilenceOfItsGateway() {
+    SimulatedClient mover = connectWorker(cluster.getGateways());
+    cluster.partitionNetwork(List.of(mover), cluster.getGateways());
+    List<CompletableFuture<Long>> puts = startPuts(mover.getApi(), 8);
+    cluster.runFor(ofMillis(2_100));
+
+    cluster.unblockLink(mover, cluster.getGateways().getLast());
+    cluster.unblockLink(cluster.getGateways().getLast(), mover);
+    puts.forEach(cluster::awaitResult);
+
+    assertThat(mover.getApi().getStatistics().retries()).isLessThanOrEqualTo(puts.size());
+  }
+
+  @Test
   void chargesTheLocksOfAllSingleCallsToOneShare() {
     MemoryBudget memory = primary.getAdmission().memory();
     var other = memory.createCaller("other", 0).retained();
