@@ -17,6 +17,12 @@ final class ChannelWindow {
   private static final long PROMPT_NANOS = LATE_NANOS / 4;
   private static final long INCREASE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+  /**
+   * The window rises only after this long without a slow probe. Callers that wait for their windows
+   * send in bursts, between which a probe is prompt however overloaded the node is.
+   */
+  private static final long HOLD_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   /** The minimum delay is that of one to two such intervals, since a route can become slower. */
   private static final long BASE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(15);
 
@@ -27,6 +33,7 @@ final class ChannelWindow {
 
   private int windowBytes = UNLIMITED;
   private long lastChangeNanos;
+  private long lastSlowProbeNanos;
   private boolean lastProbeWasPrompt = true;
   private long minDelayNanos = Long.MAX_VALUE;
   private long previousMinDelayNanos = Long.MAX_VALUE;
@@ -83,7 +90,11 @@ final class ChannelWindow {
     }
     minDelayNanos = Math.min(minDelayNanos, nowNanos - roundStartNanos);
     lastProbeWasPrompt = nowNanos - roundStartNanos - getBaseNanos() <= PROMPT_NANOS;
-    if (lastProbeWasPrompt && nowNanos - lastChangeNanos >= INCREASE_INTERVAL_NANOS) {
+    if (!lastProbeWasPrompt) {
+      lastSlowProbeNanos = nowNanos;
+    }
+    if (nowNanos - lastSlowProbeNanos >= HOLD_NANOS
+        && nowNanos - lastChangeNanos >= INCREASE_INTERVAL_NANOS) {
       lastChangeNanos = nowNanos;
       windowBytes = windowBytes < Credit.INITIAL_WINDOW_BYTES ? 2 * windowBytes : UNLIMITED;
     }
