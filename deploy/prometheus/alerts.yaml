@@ -88,6 +88,11 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "The p99 of journal syncs on {{ $labels.instance }} is {{ $value | humanizeDuration }}."}
+      - alert: TenureCommitsDelayed
+        expr: max by (job, node) (tenure_commit_delay_seconds) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.node }}, or one of its links, delays commits by {{ $value | humanizeDuration }} at the 98th percentile."}
       - alert: TenureOverloaded
         expr: >-
           rate(tenure_overload_refusals_total[1m]) > 0

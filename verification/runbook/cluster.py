@@ -18,11 +18,13 @@ from typing import Any, Self
 
 PROJECT_DIRECTORY = Path(__file__).resolve().parents[2]
 SHIM_SOURCE = PROJECT_DIRECTORY / "verification/src/main/resources/io/tenure/verification/harness/fault_shim.c"
-SHIM_CONTROL_BYTES = 16 + 2 * 65536
+SHIM_PORTS_OFFSET = 16
+SHIM_CONTROL_BYTES = SHIM_PORTS_OFFSET + 2 * 65536
 PORTS_PER_CLUSTER = 10
 HTTP_PORT_OFFSET = 500
 MANAGER_PORT_OFFSET = 5
 MANAGER_HOSTS = "abc"
+NOISY_ALERTS = "TenureSlowSync|TenureCommitsDelayed"
 OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 # Set by a signal, so that each drill ends and stops its processes.
@@ -89,7 +91,7 @@ class Cluster:
         # Else a drill could take an alert of the start-up for its own. A busy machine has slow syncs.
         wait_until(
             "no alert is active",
-            lambda: self.query("max(tenure_healthy)") == [1] and not self.query('ALERTS{alertname!="TenureSlowSync"}'),
+            lambda: self.query("max(tenure_healthy)") == [1] and not self.query(f'ALERTS{{alertname!~"{NOISY_ALERTS}"}}'),
         )
         self.incident_time = time.monotonic()
 
@@ -133,6 +135,12 @@ class Cluster:
     def set_disk_fault(self, host: str, sync_delay_millis: int = 0, full: bool = False) -> None:
         with (self.directory / f"shim-{host}/control").open("r+b") as control:
             control.write(struct.pack("iii", sync_delay_millis, 0, full))
+
+    def redirect_connections(self, host: str, port: int, proxy_port: int) -> None:
+        """Affects the host's new connections. The cluster needs `disk_faults`."""
+        with (self.directory / f"shim-{host}/control").open("r+b") as control:
+            control.seek(SHIM_PORTS_OFFSET + 2 * port)
+            control.write(struct.pack("H", proxy_port))
 
     def start_prometheus(self, secure: bool) -> None:
         rules = (PROJECT_DIRECTORY / "deploy/prometheus/alerts.yaml").read_text()
@@ -257,9 +265,15 @@ class Cluster:
         wait_until("the cluster is healthy", lambda: self.fetch_status().get("health") == "healthy")
 
     def query(self, expression: str) -> list[float]:
+        return [float(series["value"][1]) for series in self.fetch_series(expression)]
+
+    def query_labels(self, expression: str) -> list[dict[str, str]]:
+        return [series["metric"] for series in self.fetch_series(expression)]
+
+    def fetch_series(self, expression: str) -> list[dict[str, Any]]:
         url = f"http://{self.get_prometheus_address()}/api/v1/query?query={urllib.parse.quote(expression)}"
         with OPENER.open(url, timeout=30) as response:
-            return [float(series["value"][1]) for series in json.load(response)["data"]["result"]]
+            return list(json.load(response)["data"]["result"])
 
     def is_firing(self, alert: str) -> bool:
         return bool(self.query(f'ALERTS{{alertname="{alert}", alertstate="firing"}}'))

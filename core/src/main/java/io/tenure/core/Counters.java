@@ -1,5 +1,7 @@
 package io.tenure.core;
 
+import java.util.stream.Stream;
+
 /**
  * Counts a node's events for metrics and for the simulator's coverage report. Used on the event
  * loop only.
@@ -9,6 +11,8 @@ public final class Counters {
   /** The counted events. */
   public enum Event {
     REQUESTS,
+    /** Calls that took at least {@link NodeSettings#slowCallThreshold}. */
+    SLOW_CALLS,
     OVERLOAD_REFUSALS,
     RECORDS_APPENDED,
     BYTES_APPENDED,
@@ -61,21 +65,13 @@ public final class Counters {
 
   /** The measured durations. */
   public enum Latency {
-    /** From a client call's arrival to its answer, for a sample of the calls. */
-    REQUEST,
-    JOURNAL_SYNC
+    JOURNAL_SYNC,
+    /** How late each of the node's ticks runs. */
+    EVENT_LOOP_DELAY
   }
 
-  /**
-   * The upper bound of the first latency bucket. Each further bucket doubles it, and the last has
-   * no bound.
-   */
-  public static final long FIRST_BUCKET_NANOS = 125_000;
-
-  private static final int BUCKET_COUNT = 18;
-
-  private final long[][] bucketCounts = new long[Latency.values().length][BUCKET_COUNT];
-  private final long[] totalNanos = new long[Latency.values().length];
+  private final LatencyHistogram[] histograms = createHistograms(Latency.values().length);
+  private final LatencyHistogram[] callHistograms = createHistograms(CallType.values().length);
   private final long[] counts = new long[Event.values().length];
 
   public void increment(Event event) {
@@ -87,17 +83,20 @@ public final class Counters {
   }
 
   public void recordLatency(Latency latency, long nanos) {
-    int bucket = Long.SIZE - Long.numberOfLeadingZeros(nanos / FIRST_BUCKET_NANOS);
-    bucketCounts[latency.ordinal()][Math.min(bucket, BUCKET_COUNT - 1)]++;
-    totalNanos[latency.ordinal()] += nanos;
+    getHistogram(latency).addSample(nanos);
   }
 
-  public long[] copyBucketCounts(Latency latency) {
-    return bucketCounts[latency.ordinal()].clone();
+  public LatencyHistogram getHistogram(Latency latency) {
+    return histograms[latency.ordinal()];
   }
 
-  public long getTotalNanos(Latency latency) {
-    return totalNanos[latency.ordinal()];
+  /** Returns the times from arrival to answer, for a sample of the calls of {@code type}. */
+  public LatencyHistogram getCallHistogram(CallType type) {
+    return callHistograms[type.ordinal()];
+  }
+
+  private static LatencyHistogram[] createHistograms(int count) {
+    return Stream.generate(LatencyHistogram::new).limit(count).toArray(LatencyHistogram[]::new);
   }
 
   public long getCount(Event event) {

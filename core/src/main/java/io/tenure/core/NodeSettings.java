@@ -39,6 +39,9 @@ public final class NodeSettings {
    */
   public Duration slowPeerDelay = Duration.ofMillis(20);
 
+  /** A call that takes this long on this node is counted and logged as slow. */
+  public Duration slowCallThreshold = Duration.ofMillis(25);
+
   /** How long a restarted, new or evicted peer must have an ordinary delay before it joins. */
   public Duration joinProbation = Duration.ofSeconds(1);
 
@@ -135,6 +138,7 @@ public final class NodeSettings {
         failureTimeout.toMillis() / 2);
     Limits.checkRange("replica_timeout in ms", replicaTimeout.toMillis(), 20, 600_000);
     Limits.checkRange("slow_peer_delay in ms", slowPeerDelay.toMillis(), 1, 600_000);
+    Limits.checkRange("slow_call_threshold in ms", slowCallThreshold.toMillis(), 1, 600_000);
     Limits.checkRange("join_probation in ms", joinProbation.toMillis(), 0, 600_000);
     Limits.checkRange(
         "connection_sharing_writes_per_second",

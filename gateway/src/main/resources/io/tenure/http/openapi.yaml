@@ -560,7 +560,7 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [health, safe_to_restart, nodes, manager_details, gateways, problems, warnings, failovers, served_by, retention, partition_details]
+                required: [health, safe_to_restart, nodes, manager_details, gateways, problems, warnings, commit_delays, failovers, served_by, retention, partition_details]
                 properties: {health: {enum: [healthy, degraded, unavailable]}}
         default: {$ref: '#/components/responses/Error'}
   /v1/status/locks:

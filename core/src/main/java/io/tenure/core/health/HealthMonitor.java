@@ -2,6 +2,7 @@ package io.tenure.core.health;
 
 import io.tenure.core.NodeContext;
 import io.tenure.core.NodeSettings;
+import io.tenure.core.RecentPeak;
 import io.tenure.core.RunningClock;
 import io.tenure.core.log.DiskLoad;
 import io.tenure.core.manager.ManagerLink;
@@ -18,6 +19,8 @@ import io.tenure.core.replication.Primary;
 import io.tenure.protocol.map.Member;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -40,6 +43,7 @@ public final class HealthMonitor {
   private final Consumer<Boolean> reviewer;
   private final LocalHealth localHealth;
   private final LoopMeter loopMeter;
+  private final RecentPeak syncPeak = new RecentPeak();
   private final Map<Integer, PeerHealth> peerHealthByNodeId = new HashMap<>();
   private HealthVerdict verdict = HealthVerdict.getDefaultInstance();
   private BitSet reportedStalledIds = new BitSet();
@@ -68,7 +72,7 @@ public final class HealthMonitor {
     this.manager = manager;
     this.reviewer = reviewer;
     this.localHealth = new LocalHealth(clock);
-    this.loopMeter = new LoopMeter(node.loop());
+    this.loopMeter = new LoopMeter(node.loop(), node.counters());
     manager.setVerdictListener(
         newVerdict -> {
           applyVerdict(newVerdict);
@@ -78,6 +82,22 @@ public final class HealthMonitor {
 
   public LocalHealth getLocalHealth() {
     return localHealth;
+  }
+
+  /**
+   * Returns the longest recent delays of this node and of the peers in {@code nodeIds}, by name.
+   */
+  public Map<String, Long> collectPeakDelays(List<Integer> nodeIds) {
+    Map<String, Long> peakNanosByName = new LinkedHashMap<>();
+    peakNanosByName.put("own event loop", loopMeter.getRecentPeak().getPeakNanos());
+    peakNanosByName.put("own journal", syncPeak.getPeakNanos());
+    for (PeerLink link : peers.listLinks()) {
+      if (nodeIds.contains(link.getMember().nodeId())) {
+        peakNanosByName.put(
+            "peer " + link.getNodeInfo().name(), link.getDelay().getRecentPeak().getPeakNanos());
+      }
+    }
+    return peakNanosByName;
   }
 
   public MembershipAdvisor createAdvisor(Primary primary) {
@@ -92,6 +112,7 @@ public final class HealthMonitor {
    */
   public void handleTick(long nowNanos, boolean suppressed) {
     loopMeter.handleTick(nowNanos);
+    syncPeak.addSample(diskLoad.getSyncLatencyNanos(nowNanos), nowNanos);
     localHealth.updateConditions(suppressed, diskLoad.isNearlyFull());
     long ordinaryDelayNanos =
         Math.max(node.settings().slowPeerDelay.toNanos(), verdict.getOrdinaryDelayNanos());
@@ -129,6 +150,7 @@ public final class HealthMonitor {
     HealthMeasurements.Builder measurements =
         HealthMeasurements.newBuilder()
             .setLoopDelayNanos(loopMeter.getDelayNanos())
+            .setTailLoopDelayNanos(loopMeter.getRecentDelays().computeTailNanos(nowNanos))
             .setLoopUtilization(loopMeter.getUtilization())
             .setJournalStallNanos(localHealth.getJournalTimer().getStallNanos())
             .setSyncing(diskLoad.getSyncLatencyNanos(nowNanos) > 0)
@@ -138,6 +160,9 @@ public final class HealthMonitor {
           LinkMeasurement.newBuilder()
               .setPeer(ManagerMessages.toMemberId(link.getMember()))
               .setDelayNanos(link.getDelay().getAverageNanos())
+              .setTailDelayNanos(link.getDelay().getRecentDelays().computeTailNanos(nowNanos))
+              .setTailRoundTripNanos(
+                  link.getDelay().getRecentRoundTrips().computeTailNanos(nowNanos))
               .setPeakDelayNanos(
                   settings.adaptiveTimeouts ? link.getDelay().getPeakNanos(nowNanos) : 0)
               .setRoundTripNanos(link.getExcessRoundTripNanos(nowNanos))

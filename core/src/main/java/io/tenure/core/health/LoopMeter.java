@@ -1,5 +1,8 @@
 package io.tenure.core.health;
 
+import io.tenure.core.Counters;
+import io.tenure.core.RecentLatencies;
+import io.tenure.core.RecentPeak;
 import io.tenure.runtime.EventLoop;
 import java.util.concurrent.TimeUnit;
 
@@ -13,13 +16,17 @@ final class LoopMeter {
   private static final long UTILIZATION_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final EventLoop loop;
+  private final Counters counters;
+  private final RecentLatencies recentDelays = new RecentLatencies();
+  private final RecentPeak recentPeak = new RecentPeak();
   private long lastTickNanos;
   private long delayNanos;
   private long intervalStartNanos;
   private long intervalStartCpuNanos;
   private float utilization;
 
-  LoopMeter(EventLoop loop) {
+  LoopMeter(EventLoop loop, Counters counters) {
+    this.counters = counters;
     this.loop = loop;
     lastTickNanos = loop.getNanos();
     intervalStartNanos = lastTickNanos;
@@ -27,8 +34,11 @@ final class LoopMeter {
   }
 
   void handleTick(long nowNanos) {
-    long latenessNanos = Math.clamp(nowNanos - lastTickNanos - TICK_NANOS, 0, 10 * TICK_NANOS);
-    delayNanos += (latenessNanos - delayNanos) / SMOOTHING_DIVISOR;
+    long latenessNanos = Math.max(0, nowNanos - lastTickNanos - TICK_NANOS);
+    counters.recordLatency(Counters.Latency.EVENT_LOOP_DELAY, latenessNanos);
+    recentDelays.addSample(latenessNanos, nowNanos);
+    recentPeak.addSample(latenessNanos, nowNanos);
+    delayNanos += (Math.min(latenessNanos, 10 * TICK_NANOS) - delayNanos) / SMOOTHING_DIVISOR;
     lastTickNanos = nowNanos;
     if (nowNanos - intervalStartNanos >= UTILIZATION_INTERVAL_NANOS) {
       long cpuNanos = loop.getCpuNanos();
@@ -40,6 +50,14 @@ final class LoopMeter {
 
   long getDelayNanos() {
     return delayNanos;
+  }
+
+  RecentLatencies getRecentDelays() {
+    return recentDelays;
+  }
+
+  RecentPeak getRecentPeak() {
+    return recentPeak;
   }
 
   float getUtilization() {

@@ -33,8 +33,6 @@ final class ClientGateway implements Acceptor.Service {
   /** Request ids are kept for longer than this, so that they outlive every attempt (R10). */
   private static final long MAX_DEADLINE_MILLIS = 2 * Limits.MAX_CALL_TIMEOUT_MILLIS;
 
-  private static final int LATENCY_SAMPLE_INTERVAL = 17;
-
   private final NodeContext context;
   private final Member self;
   private final Replicas replicas;
@@ -47,6 +45,7 @@ final class ClientGateway implements Acceptor.Service {
   private final RouteWatches routeWatches;
   private final HotKeyDetector hotKeys;
   private final TrafficSampler traffic;
+  private final CallTimer timer;
   private final PrimaryReader primaryReader;
   private final GetRelay relay;
   private final GrantChecks grantChecks;
@@ -73,6 +72,7 @@ final class ClientGateway implements Acceptor.Service {
     this.routeWatches = new RouteWatches(context.admission().scheduler(), map);
     this.hotKeys = new HotKeyDetector(context, map, self.nodeId());
     this.traffic = new TrafficSampler(map.getPartitionCount(), context.loop().getNanos());
+    this.timer = new CallTimer(context, replicas);
     this.primaryReader = new PrimaryReader(context, self, replicas);
     this.relay = new GetRelay(context, self, map, primaryReader);
     this.grantChecks = new GrantChecks(context, self, replicas, primaryReader);
@@ -134,9 +134,8 @@ final class ClientGateway implements Acceptor.Service {
     boolean counted = !isInspection(request.operation());
     if (counted) {
       context.counters().increment(Counters.Event.REQUESTS);
-      if (context.counters().getCount(Counters.Event.REQUESTS) % LATENCY_SAMPLE_INTERVAL == 0
-          && !request.operation().isLongPoll()) {
-        call.arrivalNanos = context.loop().getNanos();
+      if (!request.operation().isLongPoll()) {
+        timer.startCall(call);
       }
     }
     Result refusal = findRefusal(call);
@@ -182,6 +181,7 @@ final class ClientGateway implements Acceptor.Service {
   }
 
   private void routeCall(PendingCall call) {
+    call.endStage(ClientCall.Stage.QUEUE);
     int partition = call.getRequest().partition();
     if (call.relayed && relay.canRelay(partition)) {
       relay.addCall(call);
@@ -218,6 +218,7 @@ final class ClientGateway implements Acceptor.Service {
   void handleTick(long nowNanos) {
     tickCount++;
     traffic.handleTick(nowNanos);
+    timer.handleTick(nowNanos);
     queues.handleTick(nowNanos);
     forwardedCallers.handleTick();
     primaryReader.handleTick(nowNanos);
@@ -257,6 +258,7 @@ final class ClientGateway implements Acceptor.Service {
   }
 
   private void refuseCall(PendingCall call) {
+    call.endStage(ClientCall.Stage.QUEUE);
     int partition = call.getRequest().partition();
     PartitionConfig config = map.findConfig(partition);
     call.sendResult(

@@ -1,6 +1,5 @@
 package io.tenure.core.node;
 
-import io.tenure.core.Counters;
 import io.tenure.core.admission.Caller;
 import io.tenure.core.state.ClientCall;
 import io.tenure.protocol.request.Condition;
@@ -39,8 +38,14 @@ final class PendingCall implements ClientCall {
   /** When the call was first parked, or zero. */
   long parkedNanos;
 
-  /** Zero unless the latency of this call is sampled. */
+  /** Null for a long poll and for a read of monitoring. The five fields below are its state. */
+  @Nullable CallTimer timer;
+
+  boolean sampled;
   long arrivalNanos;
+  int queueMicros;
+  int fenceMicros;
+  int loadMicros;
 
   /** The memory that is charged for the response of a read in progress. */
   int reservedBytes;
@@ -138,9 +143,15 @@ final class PendingCall implements ClientCall {
               .formatted(request.sequence(), request.clientId()));
     }
     answered = owner.completeCall(this, result);
-    if (answered && arrivalNanos != 0) {
-      owner.queues.counters.recordLatency(
-          Counters.Latency.REQUEST, owner.queues.loop.getNanos() - arrivalNanos);
+    if (answered && timer != null) {
+      timer.endCall(this);
+    }
+  }
+
+  @Override
+  public void endStage(Stage stage) {
+    if (timer != null) {
+      timer.endStage(this, stage);
     }
   }
 

@@ -41,6 +41,7 @@ import io.tenure.runtime.MalformedDataException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -516,6 +517,12 @@ public final class Replicas implements CommittedLogs {
       }
     }
     return configs;
+  }
+
+  /** Returns the longest recent delays of what a call in {@code partition} waits for, by name. */
+  Map<String, Long> collectPeakDelays(int partition) {
+    PartitionConfig config = map.findConfig(partition);
+    return health.collectPeakDelays(config == null ? List.of() : config.assigned());
   }
 
   public Peers getPeers() {

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -54,7 +55,7 @@ final class TrafficSampler {
     if (random.nextInt(interval) == 0) {
       current.partitionCounts[partition] += interval;
       current.callers.update(caller, interval);
-      countNames(operation, interval);
+      visitNames(operation, (kind, name) -> countName(kind, name, interval));
     }
   }
 
@@ -106,25 +107,26 @@ final class TrafficSampler {
         .map(row -> new Count(row.getItem(), row.getEstimate()));
   }
 
-  private void countNames(Operation operation, int weight) {
+  /** Passes each key, lock name and prefix of {@code operation} to {@code visitor}. */
+  static void visitNames(Operation operation, BiConsumer<Kind, byte[]> visitor) {
     switch (operation) {
-      case Operation.Get get -> countName(Kind.KEY, get.key(), weight);
-      case Mutation.Put put -> countName(Kind.KEY, put.key(), weight);
-      case Mutation.Delete delete -> countName(Kind.KEY, delete.key(), weight);
-      case Mutation.Increment increment -> countName(Kind.KEY, increment.key(), weight);
-      case Mutation.Acquire acquire -> countName(Kind.LOCK, acquire.name(), weight);
-      case Mutation.Release release -> countName(Kind.LOCK, release.name(), weight);
-      case Operation.AwaitGrant await -> countName(Kind.LOCK, await.name(), weight);
-      case Operation.CancelWait cancel -> countName(Kind.LOCK, cancel.name(), weight);
-      case Operation.CheckToken check -> countName(Kind.LOCK, check.name(), weight);
-      case Operation.ShowLock show -> countName(Kind.LOCK, show.name(), weight);
-      case Mutation.Delay delay -> countName(Kind.KEY, delay.key(), weight);
-      case Operation.Scan scan -> countName(Kind.PREFIX, scan.prefix(), weight);
-      case Operation.ListLocks list -> countName(Kind.PREFIX, list.prefix(), weight);
-      case Operation.ClaimNext claim -> countName(Kind.PREFIX, claim.prefix(), weight);
+      case Operation.Get get -> visitor.accept(Kind.KEY, get.key());
+      case Mutation.Put put -> visitor.accept(Kind.KEY, put.key());
+      case Mutation.Delete delete -> visitor.accept(Kind.KEY, delete.key());
+      case Mutation.Increment increment -> visitor.accept(Kind.KEY, increment.key());
+      case Mutation.Acquire acquire -> visitor.accept(Kind.LOCK, acquire.name());
+      case Mutation.Release release -> visitor.accept(Kind.LOCK, release.name());
+      case Operation.AwaitGrant await -> visitor.accept(Kind.LOCK, await.name());
+      case Operation.CancelWait cancel -> visitor.accept(Kind.LOCK, cancel.name());
+      case Operation.CheckToken check -> visitor.accept(Kind.LOCK, check.name());
+      case Operation.ShowLock show -> visitor.accept(Kind.LOCK, show.name());
+      case Mutation.Delay delay -> visitor.accept(Kind.KEY, delay.key());
+      case Operation.Scan scan -> visitor.accept(Kind.PREFIX, scan.prefix());
+      case Operation.ListLocks list -> visitor.accept(Kind.PREFIX, list.prefix());
+      case Operation.ClaimNext claim -> visitor.accept(Kind.PREFIX, claim.prefix());
       case Operation.Transaction transaction -> {
-        transaction.mutations().forEach(mutation -> countNames(mutation, weight));
-        transaction.readKeys().forEach(key -> countName(Kind.KEY, key, weight));
+        transaction.mutations().forEach(mutation -> visitNames(mutation, visitor));
+        transaction.readKeys().forEach(key -> visitor.accept(Kind.KEY, key));
       }
       case Operation.GrantLease _,
           Operation.Renewal _,

@@ -1,5 +1,8 @@
 package io.tenure.core.peer;
 
+import io.tenure.core.LatencyHistogram;
+import io.tenure.core.RecentLatencies;
+import io.tenure.core.RecentPeak;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -20,6 +23,13 @@ public final class PeerDelay {
 
   private static final long UNKNOWN = Long.MAX_VALUE;
 
+  // These only inform operators. The histogram and the peak include the shortest round trip.
+  private final LatencyHistogram histogram = new LatencyHistogram();
+  private final RecentPeak recentPeak = new RecentPeak();
+  private final RecentLatencies recentDelays = new RecentLatencies();
+  private final RecentLatencies recentRoundTrips = new RecentLatencies();
+
+  private long lastSyncLatencyNanos;
   private long averageNanos;
   private long peakNanos;
   private long sampleTimeNanos;
@@ -38,11 +48,17 @@ public final class PeerDelay {
     windowMinNanos = Math.min(windowMinNanos, roundTripNanos);
     minNanos = Math.min(minNanos, roundTripNanos);
     lastRoundTripNanos = roundTripNanos;
+    recentPeak.addSample(roundTripNanos + lastSyncLatencyNanos, nowNanos);
   }
 
   /** Adds the last round trip to the average. {@code syncLatencyNanos} is 0 for an idle journal. */
   void addSample(long syncLatencyNanos, long nowNanos) {
     long delayNanos = lastRoundTripNanos - minNanos + syncLatencyNanos;
+    lastSyncLatencyNanos = syncLatencyNanos;
+    histogram.addSample(lastRoundTripNanos + syncLatencyNanos);
+    recentPeak.addSample(lastRoundTripNanos + syncLatencyNanos, nowNanos);
+    recentDelays.addSample(delayNanos, nowNanos);
+    recentRoundTrips.addSample(lastRoundTripNanos - minNanos, nowNanos);
     averageNanos += (Math.min(delayNanos, MAX_SAMPLE_NANOS) - averageNanos) / SMOOTHING_DIVISOR;
     peakNanos = getPeakNanos(nowNanos);
     // What no timeout would have tolerated was a failure, and says nothing about the load.
@@ -59,6 +75,22 @@ public final class PeerDelay {
 
   long getLastRoundTripNanos() {
     return lastRoundTripNanos;
+  }
+
+  public LatencyHistogram getHistogram() {
+    return histogram;
+  }
+
+  public RecentPeak getRecentPeak() {
+    return recentPeak;
+  }
+
+  public RecentLatencies getRecentDelays() {
+    return recentDelays;
+  }
+
+  public RecentLatencies getRecentRoundTrips() {
+    return recentRoundTrips;
   }
 
   public long getAverageNanos() {

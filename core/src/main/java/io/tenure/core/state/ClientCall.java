@@ -8,7 +8,20 @@ import io.tenure.protocol.request.Result;
  * One attempt that a node has received. It counts against the node's limits until it is answered.
  */
 public interface ClientCall {
+  /** What a call can wait for before it is evaluated. */
+  enum Stage {
+    /** Its turn, the commit window, or a primary that is about to serve. */
+    QUEUE,
+    /** A check of its own fence, or of an earlier write's (R18). */
+    FENCE,
+    /** Rows that are read from disk. */
+    LOAD
+  }
+
   Request getRequest();
+
+  /** Notes, for the log of slow calls, that this call has waited in {@code stage} until now. */
+  default void endStage(Stage stage) {}
 
   /** Returns who is charged for the memory that this call makes the node hold. */
   Caller getCaller();

@@ -82,6 +82,7 @@ public final class ManagerMonitor extends ProcessMonitor {
       HealthReport report = HealthReport.create(health);
       metrics.addMap(health, report);
       metrics.addProblems(report);
+      metrics.addCommitDelays(health.getMap(), snapshot.status.getCommitDelaysList());
     }
   }
 }

@@ -10,13 +10,15 @@ import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPoin
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
-import io.tenure.core.Counters;
+import io.tenure.core.LatencyHistogram;
 import io.tenure.core.manager.health.ClusterHealth;
 import io.tenure.core.manager.health.HealthReport;
 import io.tenure.core.manager.health.HealthState;
 import io.tenure.core.manager.health.NodeHealth;
 import io.tenure.core.manager.health.Problem;
+import io.tenure.core.manager.proto.ManagerStatus.CommitDelay;
 import io.tenure.http.server.Json;
+import io.tenure.protocol.map.ClusterMap;
 import io.tenure.protocol.map.NodeInfo;
 import java.io.IOException;
 import java.io.InputStream;
@@ -24,6 +26,7 @@ import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.stream.IntStream;
 
@@ -31,7 +34,16 @@ import java.util.stream.IntStream;
 final class MetricList {
   private static final String PREFIX = "tenure_";
   private static final Properties HELP_TEXTS = loadHelpTexts();
+  private static final double[] BUCKET_BOUNDS =
+      IntStream.range(0, LatencyHistogram.BUCKET_COUNT)
+          .mapToDouble(
+              index ->
+                  index == LatencyHistogram.BUCKET_COUNT - 1
+                      ? Double.POSITIVE_INFINITY
+                      : LatencyHistogram.getBoundNanos(index) / 1e9)
+          .toArray();
 
+  private final Map<String, HistogramSnapshot.Builder> histogramsByName = new HashMap<>();
   private final MetricSnapshots.Builder snapshots = MetricSnapshots.builder();
   private final Map<String, GaugeSnapshot.Builder> gaugesByName = new HashMap<>();
 
@@ -94,32 +106,60 @@ final class MetricList {
   void addCounters(CounterValues counters) {
     counters.counts().forEach((event, count) -> addCounter(Json.formatConstant(event), count));
     counters
-        .bucketCounts()
+        .latencies()
         .forEach(
-            (latency, counts) -> {
-              double[] bounds =
-                  IntStream.range(0, counts.length)
-                      .mapToDouble(
-                          i ->
-                              i == counts.length - 1
-                                  ? Double.POSITIVE_INFINITY
-                                  : (Counters.FIRST_BUCKET_NANOS << i) / 1e9)
-                      .toArray();
-              snapshots.metricSnapshot(
-                  describeMetric(
-                          HistogramSnapshot.builder(),
-                          Json.formatConstant(latency) + "_duration_seconds")
-                      .dataPoint(
-                          HistogramDataPointSnapshot.builder()
-                              .classicHistogramBuckets(ClassicHistogramBuckets.of(bounds, counts))
-                              .sum(counters.totalNanos().getOrDefault(latency, 0L) / 1e9)
-                              .build())
-                      .build());
-            });
+            (latency, histogram) ->
+                addHistogram(
+                    switch (latency) {
+                      case JOURNAL_SYNC -> "journal_sync_duration_seconds";
+                      case EVENT_LOOP_DELAY -> "event_loop_delay_seconds";
+                    },
+                    histogram));
+    counters
+        .callLatencies()
+        .forEach(
+            (type, histogram) ->
+                addHistogram(
+                    "request_duration_seconds", histogram, "operation", Json.formatConstant(type)));
+    counters
+        .delaysByPeerName()
+        .forEach(
+            (name, histogram) ->
+                addHistogram("replication_delay_seconds", histogram, "peer", name));
+  }
+
+  /** Adds the delays that {@code tenure status} warns of, and 0 for every other active node. */
+  void addCommitDelays(ClusterMap map, List<CommitDelay> delays) {
+    for (NodeInfo node : map.getNodes()) {
+      Optional<CommitDelay> longest =
+          delays.stream().filter(delay -> delay.getNodeIdsList().contains(node.id())).findFirst();
+      if (node.lifecycle() == NodeInfo.Lifecycle.ACTIVE) {
+        addGauge(
+            "commit_delay_seconds",
+            longest.map(delay -> delay.getDelayNanos() / 1e9).orElse(0.0),
+            "node",
+            node.name(),
+            "cause",
+            longest.map(delay -> Json.formatConstant(delay.getCause())).orElse("none"));
+      }
+    }
+  }
+
+  private void addHistogram(String name, LatencyHistogram histogram, String... labels) {
+    histogramsByName
+        .computeIfAbsent(name, _ -> describeMetric(HistogramSnapshot.builder(), name))
+        .dataPoint(
+            HistogramDataPointSnapshot.builder()
+                .classicHistogramBuckets(
+                    ClassicHistogramBuckets.of(BUCKET_BOUNDS, histogram.copyBucketCounts()))
+                .sum(histogram.getTotalNanos() / 1e9)
+                .labels(Labels.of(labels))
+                .build());
   }
 
   MetricSnapshots toSnapshots() {
     gaugesByName.values().forEach(gauge -> snapshots.metricSnapshot(gauge.build()));
+    histogramsByName.values().forEach(histogram -> snapshots.metricSnapshot(histogram.build()));
     return snapshots.build();
   }
 

@@ -120,6 +120,7 @@ public final class NodeMonitor extends ProcessMonitor {
     }
     NodeSnapshot snapshot = takeSnapshot();
     metrics.addCounters(snapshot.counters());
+    metrics.addGauge("node_name", 1, "node", config.name());
     metrics.addFlag("manager_linked", snapshot.managerLinked());
     metrics.addFlag("disk_nearly_full", snapshot.diskNearlyFull());
     metrics.addGauge("lost_record_files", snapshot.lostRecordFileCount());

@@ -7,6 +7,7 @@ import io.tenure.server.process.NodeAssembly;
 import io.tenure.server.process.NodeProcess;
 import io.tenure.storage.log.DiskLogStore;
 import java.time.Duration;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +35,9 @@ record NodeSnapshot(
     return new NodeSnapshot(
         parts.context().clusterId(),
         replicas == null ? null : replicas.getMap().createUpdate(0),
-        CounterValues.copyOf(parts.context().counters()),
+        CounterValues.copyOf(
+            parts.context().counters(),
+            replicas == null ? List.of() : replicas.getPeers().listLinks()),
         assembly.managerLink().isAttached(),
         assembly.node().getFeedStreamCount(),
         assembly.states().countServedLeases(),

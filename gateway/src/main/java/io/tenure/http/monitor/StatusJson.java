@@ -19,6 +19,7 @@ import io.tenure.protocol.map.NodeInfo;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -75,7 +76,40 @@ public final class StatusJson {
       warnings.add("the cluster serves no application until 'tenure restore' has completed");
     }
     addGateways(status.getGatewaysList(), json.putArray("gateways"), warnings);
+    addCommitDelays(health, status, json.putArray("commit_delays"), warnings);
     return json;
+  }
+
+  private static void addCommitDelays(
+      ClusterHealth health, ManagerStatus status, ArrayNode rows, ArrayNode warnings) {
+    for (ManagerStatus.CommitDelay delay : status.getCommitDelaysList()) {
+      // The map can be older than the status.
+      List<String> names =
+          delay.getNodeIdsList().stream()
+              .map(
+                  nodeId ->
+                      Optional.ofNullable(health.getMap().findNode(nodeId))
+                          .map(NodeInfo::name)
+                          .orElse("node " + nodeId))
+              .toList();
+      long delayMillis = TimeUnit.NANOSECONDS.toMillis(delay.getDelayNanos());
+      ObjectNode row =
+          rows.addObject()
+              .put("cause", formatConstant(delay.getCause()))
+              .put("delay_ms", delayMillis);
+      names.forEach(row.putArray("nodes")::add);
+      String template =
+          switch (delay.getCause()) {
+            case EVENT_LOOP ->
+                "%s delays commits by about %d ms (p98); its process pauses or lacks CPU time";
+            case DISK -> "%s delays commits by about %d ms (p98); its disk syncs slowly";
+            case NETWORK ->
+                "%s delays commits by about %d ms (p98); its network is slow or loses packets";
+            case LINK -> "the link between %s delays commits by about %d ms (p98)";
+            case UNRECOGNIZED -> "%s delays commits by about %d ms (p98)";
+          };
+      warnings.add(template.formatted(String.join(" and ", names), delayMillis));
+    }
   }
 
   private static void addGateways(

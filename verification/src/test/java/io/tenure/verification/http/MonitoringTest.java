@@ -100,7 +100,7 @@ class MonitoringTest {
     for (int i = 0; i < 200; i++) {
       node.getStatusCode("/v1/keys/" + i);
     }
-    assertThat(sumMetric("tenure_request_duration_seconds_sum", 3)).isPositive();
+    assertThat(sumMetric("tenure_request_duration_seconds_sum{operation=\"get\"}", 3)).isPositive();
     assertThat(node.getMetric("tenure_journal_sync_duration_seconds_count")).isPositive();
     assertThat(
             node.getMetric(

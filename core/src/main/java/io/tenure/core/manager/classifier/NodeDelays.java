@@ -81,6 +81,10 @@ final class NodeDelays {
         : null;
   }
 
+  List<LinkMeasurement> listLinksTo(int peerId) {
+    return linksByPeerId.get(peerId);
+  }
+
   long getDelayNanos(int nodeId) {
     return delayNanos[nodeId];
   }
@@ -137,7 +141,7 @@ final class NodeDelays {
   }
 
   /** Returns the lower median, or 0 without any element. */
-  private static <T> long computeMedian(List<T> elements, ToLongFunction<T> valueFunction) {
+  static <T> long computeMedian(List<T> elements, ToLongFunction<T> valueFunction) {
     long[] values = new long[elements.size()];
     Arrays.setAll(values, index -> valueFunction.applyAsLong(elements.get(index)));
     Arrays.sort(values);

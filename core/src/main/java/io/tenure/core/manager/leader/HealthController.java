@@ -2,6 +2,7 @@ package io.tenure.core.manager.leader;
 
 import io.tenure.core.manager.classifier.Classification;
 import io.tenure.core.manager.classifier.ClusterCondition;
+import io.tenure.core.manager.classifier.CommitDelays;
 import io.tenure.core.manager.classifier.NodeClassifier;
 import io.tenure.core.manager.classifier.NodeObservation;
 import io.tenure.core.manager.classifier.NodeObservation.Fact;
@@ -15,6 +16,7 @@ import io.tenure.core.manager.proto.HealthMeasurements;
 import io.tenure.core.manager.proto.HealthVerdict;
 import io.tenure.core.manager.proto.LinkMeasurement;
 import io.tenure.core.manager.proto.LinkMessage;
+import io.tenure.core.manager.proto.ManagerStatus;
 import io.tenure.core.manager.proto.MemberId;
 import io.tenure.core.manager.proto.SuppressionChange;
 import java.util.ArrayList;
@@ -50,6 +52,7 @@ final class HealthController {
   private final ChangeQueue queue;
   private final NodeClassifier classifier = new NodeClassifier();
   private ClusterCondition condition = ClusterCondition.NORMAL;
+  private List<NodeObservation> lastObservations = List.of();
   private long lastRoundNanos;
   private boolean stallReported;
   private boolean changePending;
@@ -59,6 +62,10 @@ final class HealthController {
     this.links = links;
     this.history = history;
     this.queue = queue;
+  }
+
+  List<ManagerStatus.CommitDelay> findCommitDelays() {
+    return CommitDelays.findDelays(lastObservations);
   }
 
   ClusterCondition getCondition() {
@@ -95,6 +102,7 @@ final class HealthController {
     for (int nodeId = 0; nodeId < state.getNodeCount(); nodeId++) {
       nodes.add(observeNode(nodeId, nowNanos));
     }
+    lastObservations = nodes;
     Classification classification = classifier.classifyNodes(nodes, nowNanos);
     condition = classification.condition();
     for (int nodeId = 0; nodeId < nodes.size(); nodeId++) {

@@ -102,7 +102,7 @@ public final class Leader {
             new ReplicaReports(links::getHistoryStateForPlacement, stalls::needsSpare),
             loop.getRandom());
     pendingProposalEpochs = new long[state.getPartitionCount()];
-    statusCollector = new StatusCollector(loop, consensus, settings, state, links, planner);
+    statusCollector = new StatusCollector(loop, consensus, settings, state, links, planner, health);
     upgrade = new FeatureUpgrade(consensus, state, queue);
     adminHandler =
         new AdminHandler(loop, state, links, queue, recovery, statusCollector, upgrade, planner);

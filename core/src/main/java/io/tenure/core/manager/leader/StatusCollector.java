@@ -29,6 +29,7 @@ final class StatusCollector {
   private final ClusterState state;
   private final NodeLinks links;
   private final PlacementPlanner planner;
+  private final HealthController health;
   private final MoveTimer moves;
   private final GatewayTable gateways = new GatewayTable();
   private final NavigableMap<Long, Long> failoverNanosByVersion = new TreeMap<>();
@@ -39,7 +40,9 @@ final class StatusCollector {
       ManagerSettings settings,
       ClusterState state,
       NodeLinks links,
-      PlacementPlanner planner) {
+      PlacementPlanner planner,
+      HealthController health) {
+    this.health = health;
     this.loop = loop;
     this.consensus = consensus;
     this.state = state;
@@ -76,6 +79,7 @@ final class StatusCollector {
             .setMapVersion(state.getVersion())
             .setSettings(state.getSettings())
             .addAllStuckMoves(moves.listStuckMoves(nowNanos))
+            .addAllCommitDelays(health.findCommitDelays())
             .addAllGateways(gateways.listGateways(nowNanos));
     consensus
         .getMemberAddresses()

@@ -216,6 +216,7 @@ final class FenceQueue {
       }
     } else if (!(answer instanceof Result.LockGranted)) {
       removeCall(queued);
+      queued.call.endStage(ClientCall.Stage.FENCE);
       if (!admission.answerDuplicate(queued.call)) {
         queued.call.sendResult(answer);
       }
@@ -243,6 +244,7 @@ final class FenceQueue {
         continue;
       }
       firstCallStarted = true;
+      first.call.endStage(ClientCall.Stage.FENCE);
       if (loads.isEmpty() && loads.isReady(first.access)) {
         evaluateFirstCall(first);
       } else {
@@ -260,6 +262,7 @@ final class FenceQueue {
   }
 
   private void evaluateFirstCall(QueuedCall first) {
+    first.call.endStage(ClientCall.Stage.LOAD);
     removeCall(first);
     evaluator.evaluateCall(first.call, first.access.readKeys(), first.refusal);
     if (first.fenced) {

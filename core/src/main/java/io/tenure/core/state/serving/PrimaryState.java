@@ -116,7 +116,12 @@ public final class PrimaryState {
         evaluateCall(call, access.readKeys(), null);
       } else {
         Responder.Continuation evaluation =
-            responder.createContinuation(call, () -> evaluateCall(call, access.readKeys(), null));
+            responder.createContinuation(
+                call,
+                () -> {
+                  call.endStage(ClientCall.Stage.LOAD);
+                  evaluateCall(call, access.readKeys(), null);
+                });
         loads.addTask(access, evaluation, evaluation::refuseForDamage);
       }
     }
