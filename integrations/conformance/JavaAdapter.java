@@ -23,6 +23,7 @@ import io.tenure.client.PutOptions;
 import io.tenure.client.ScanOptions;
 import io.tenure.client.TenureClient;
 import io.tenure.client.TenureException;
+import io.tenure.client.TransactionResult;
 import io.tenure.client.WatchOptions;
 import io.tenure.client.consumer.ConsumerOptions;
 import io.tenure.client.consumer.Consumers;
@@ -132,6 +133,26 @@ Object runCommand(JsonNode command) throws Exception {
               .increment(key + "count", 1, bounds)
               .commitWithResult()
               .values());
+    }
+    case "put_all_atomically" -> {
+      var transaction = client.transaction();
+      command.path("keys").forEach(name -> transaction.put(name.asText(), value));
+      return transaction.commitWithResult().version();
+    }
+    case "transfer" -> {
+      TransactionResult result =
+          client
+              .transaction()
+              .increment(key, -1, bounds)
+              .increment(command.path("keys").path(0).asText(), 1)
+              .commitWithResult();
+      return Map.of(
+          "version",
+          result.version(),
+          "counters",
+          result.counters(),
+          "id",
+          result.transactionId().orElseThrow());
     }
     case "scan" -> {
       ScanOptions options = ScanOptions.defaults().endBefore(command.path("end_before").asText());
@@ -266,7 +287,20 @@ Supplier<Object> createBatchReader(FeedReader reader) {
       return null;
     }
     FeedBatch batch = batches.next();
-    return Map.of("values", encodeValues(batch.changes()), "cursor", batch.cursor().toString());
+    return Map.of(
+        "values",
+        encodeValues(batch.changes()),
+        "transactions",
+        batch.changes().stream()
+            .flatMap(
+                change ->
+                    change
+                        .transactionId()
+                        .map(id -> List.of(id, change.transactionPartitions()))
+                        .stream())
+            .toList(),
+        "cursor",
+        batch.cursor().toString());
   };
 }
 

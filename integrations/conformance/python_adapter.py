@@ -53,6 +53,15 @@ class Adapter:
                 transaction = self.client.begin_transaction().if_value(key, bytes.fromhex(command["expected"]))
                 transaction.get(key).get(key + "count").put(key, value).increment(key + "count", **bounds)
                 return encode_entries(transaction.commit().values)
+            case "put_all_atomically":
+                transaction = self.client.begin_transaction()
+                for name in command["keys"]:
+                    transaction.put(name, value)
+                return transaction.commit().version
+            case "transfer":
+                transaction = self.client.begin_transaction().increment(key, -1, **bounds)
+                commit = transaction.increment(command["keys"][0]).commit()
+                return {"version": commit.version, "counters": commit.counters, "id": commit.transaction_id}
             case "scan":
                 options = {name: command[name] for name in ("end_before", "reverse", "limit") if name in command}
                 return [entry.key for entry in self.client.scan(key, **options)]
@@ -101,7 +110,15 @@ class Adapter:
                 self.batches = self.client.consume_feed(command["consumer"], **feed_options)
             case "read_batch":
                 batch = next(self.batches, None)
-                return batch and {"values": [change.value.hex() for change in batch.changes], "cursor": batch.cursor}
+                return batch and {
+                    "values": [change.value.hex() for change in batch.changes],
+                    "transactions": [
+                        [change.transaction_id, change.transaction_partitions]
+                        for change in batch.changes
+                        if change.transaction_id
+                    ],
+                    "cursor": batch.cursor,
+                }
             case operation:
                 sys.exit(f"unknown operation {operation!r}")
         return None

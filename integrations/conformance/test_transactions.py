@@ -1,5 +1,8 @@
-"""Gets, value conditions and bounds in every client."""
+"""Gets, value conditions, bounds and transactions across partitions in every client."""
 
+import uuid
+
+import pytest
 from test_clients import expect_error
 
 
@@ -61,3 +64,52 @@ def test_atomic_read_returns_up_to_4_mib(client, observer, key):
     observer.put(keys[4], "x")
     with expect_error("invalid_argument"):
         client.call("get_all_atomically", keys=keys)
+
+
+@pytest.fixture
+def accounts(observer):
+    """Two absent keys of different partitions with a common prefix."""
+    prefix = f"{uuid.uuid4().hex}/"
+    for index in range(100):
+        keys = [prefix + "source", f"{prefix}target-{index}"]
+        if observer.begin_transaction().delete(keys[0]).delete(keys[1]).commit().transaction_id:
+            return keys
+    pytest.fail("all keys are in one partition")
+
+
+def test_transfer_between_partitions_is_atomic(client, observer, accounts):
+    source, target = accounts
+    observer.put(source, "1")
+    result = client.call("transfer", source, keys=[target], min=0)
+    assert (result["version"], result["counters"]) == (0, {source: 0, target: 1})
+    with expect_error("condition_failed") as failure:
+        client.call("transfer", source, keys=[target], min=0)
+    assert failure.value.key == source
+    entries = client.call("get_all_atomically", keys=accounts)
+    assert {name: entry["value"] for name, entry in entries.items()} == {source: b"0".hex(), target: b"1".hex()}
+
+
+def test_transfer_with_lost_response_takes_effect_once(client, observer, proxy, accounts):
+    source, target = accounts
+    client.call("get_all_atomically", keys=accounts)
+    proxy.mode = "disconnect"
+    assert client.call("transfer", source, keys=[target])["counters"] == {source: -1, target: 1}
+    assert proxy.fault_injected.is_set()
+    assert [observer.get(name).value for name in accounts] == [b"-1", b"1"]
+
+
+def test_changes_name_their_transaction(client, observer, accounts):
+    source, target = accounts
+    cursor = next(observer.read_feed(prefix=source.removesuffix("source"))).cursor
+    transaction_id = client.call("transfer", source, keys=[target])["id"]
+    client.call("read_feed", source.removesuffix("source"), cursor=cursor, finite=True)
+    transactions = []
+    while batch := client.call("read_batch"):
+        transactions += batch["transactions"]
+    assert [(name, len(partitions)) for name, partitions in transactions] == [(transaction_id, 2)] * 2
+
+
+def test_transaction_across_partitions_takes_largest_values(client, observer, accounts):
+    value = bytes(range(256)) * 4096
+    assert client.call("put_all_atomically", keys=accounts, value=value.hex()) == 0
+    assert [observer.get(name).value == value for name in accounts] == [True, True]

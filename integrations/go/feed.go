@@ -31,6 +31,10 @@ type Change struct {
 	Snapshot  bool
 	Permits   int // Of a shared kind, like Weight.
 	Weight    int
+
+	// Of a transaction across partitions: its id, and the partitions in which it writes.
+	TransactionID         string `json:"transaction_id"`
+	TransactionPartitions []int  `json:"transaction_partitions"`
 }
 
 // Batch has changes, possibly none, and the cursor after them. A named consumer's cursor is empty.

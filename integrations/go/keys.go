@@ -126,7 +126,7 @@ func (c *Client) Get(ctx context.Context, key string) (*Entry, error) {
 	return &entry, nil
 }
 
-// GetAllAtomically reads up to 128 keys of one partition at one instant, and returns those that exist.
+// GetAllAtomically reads up to 128 keys of any partitions at one instant, and returns those that exist.
 func (c *Client) GetAllAtomically(ctx context.Context, keys ...string) (map[string]Entry, error) {
 	if len(keys) == 0 {
 		return map[string]Entry{}, nil

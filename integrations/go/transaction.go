@@ -11,7 +11,8 @@ import (
 	"unicode/utf8"
 )
 
-// Transaction collects operations in one partition, which Commit applies atomically if all conditions hold.
+// Transaction collects operations that Commit applies atomically if all conditions hold.
+// The keys may be in several partitions, unless a lock is released or a key has a lease.
 type Transaction struct {
 	client                 *Client
 	conditions, operations []fields
@@ -21,9 +22,10 @@ type Transaction struct {
 
 // Commit is a transaction's version, and the new value of each incremented key.
 type Commit struct {
-	Version  int64
-	Counters map[string]int64
-	Values   map[string]Entry // The keys of [Transaction.Get] that existed.
+	Version       int64 // 0 if the keys are in several partitions.
+	Counters      map[string]int64
+	Values        map[string]Entry // The keys of [Transaction.Get] that existed.
+	TransactionID string           // That of the changes of a write with keys of several partitions.
 }
 
 // BeginTransaction returns a builder, which sends nothing before its Commit.
@@ -129,9 +131,10 @@ func (t *Transaction) Commit(ctx context.Context) (Commit, error) {
 	body := fields{"conditions": t.conditions, "operations": t.operations}
 	readOnly := !slices.ContainsFunc(t.operations, func(operation fields) bool { return operation["get"] == nil })
 	var response struct {
-		Version  int64
-		Counters map[string]int64
-		Values   map[string]*encodedEntry
+		Version       int64
+		Counters      map[string]int64
+		Values        map[string]*encodedEntry
+		TransactionID string `json:"transaction_id"`
 	}
 	if err := t.client.call(ctx, request{method: "POST", target: "/v1/transactions", body: body.encodeJSON(), repeatable: readOnly}, &response); err != nil {
 		return Commit{}, err
@@ -139,7 +142,7 @@ func (t *Transaction) Commit(ctx context.Context) (Commit, error) {
 	for _, lock := range t.releasedLocks {
 		lock.released.Store(true)
 	}
-	commit := Commit{response.Version, response.Counters, map[string]Entry{}}
+	commit := Commit{response.Version, response.Counters, map[string]Entry{}, response.TransactionID}
 	for key, entry := range response.Values {
 		if entry != nil {
 			commit.Values[key] = entry.decodeEntry()

@@ -13,6 +13,7 @@ import java.net.http.HttpResponse;
 
 // Times claims, transactions, increments, range scans and deletes by prefix on an empty cluster.
 // Usage: java -cp 'LIB/*' tools/bench/JobCalls.java ENDPOINT HTTP_URL [NAME=COMMAND...]
+// With -Dcross-partition=true it times only the transactions across partitions.
 // Each COMMAND starts an adapter of integrations/conformance, whose times include its hex encoding.
 
 final LockOptions options = LockOptions.ttl(Duration.ofMinutes(10));
@@ -37,6 +38,15 @@ void main(String[] arguments) throws Exception {
         "",
         ", \"endpoints\": [\"%s\"], \"token\": null, \"timeout\": 60".formatted(url));
   }
+  if (!Boolean.getBoolean("cross-partition")) {
+    measureCallsWithinPartition();
+  }
+  measureCallsAcrossPartitions();
+  client.close();
+  adaptersByName.values().forEach(Process::destroy);
+}
+
+void measureCallsWithinPartition() throws Exception {
   for (int keyCount : new int[] {1_000, 100_000}) {
     measureScans(keyCount);
     measureClaims(keyCount, 100);
@@ -51,8 +61,71 @@ void main(String[] arguments) throws Exception {
   measureReservations();
   measureRetries(1_000);
   measureRetries(1_000_000);
-  client.close();
-  adaptersByName.values().forEach(Process::destroy);
+}
+
+/** Puts and transactions alternate, and the first round is a warm-up. */
+void measureCallsAcrossPartitions() throws Exception {
+  byte[] value = new byte[100];
+  runWorkers(32, 100_000, () -> putKeys(drawKeys(2, 100_000), value));
+  runWorkers(32, 100_000, () -> client.put(drawKeys(1, 100_000).getFirst(), value));
+  runWorkers(32, 50_000, () -> client.getAllAtomically(drawKeys(2, 100_000)));
+  for (int round = 0; round < 3; round++) {
+    measureCall("put", 2_000, () -> client.put(drawKeys(1, 100_000).getFirst(), value));
+    measureCall("2 partitions", 2_000, () -> putKeys(drawKeys(2, 100_000), value));
+  }
+  measureCall("get", 1_000, () -> client.get(drawKeys(1, 100_000).getFirst()));
+  measureCall("read 2 partitions", 1_000, () -> client.getAllAtomically(drawKeys(2, 100_000)));
+  measureCall("read 32 partitions", 300, () -> client.getAllAtomically(drawKeys(32, 100_000)));
+  measureCall("32 partitions", 300, () -> putKeys(drawKeys(32, 100_000), value));
+  for (int keyCount : new int[] {100_000, 10}) {
+    measureCall(
+        "20,000 of 2 among %d keys, 32 threads".formatted(keyCount),
+        1,
+        () -> runWorkers(32, 20_000, () -> putKeys(drawKeys(2, keyCount), value)));
+  }
+  for (int valueBytes : new int[] {100, 1 << 20}) {
+    measureInterfaces(drawKeys(2, 100_000), "v".repeat(valueBytes), valueBytes > 100 ? 30 : 1_000);
+  }
+}
+
+void measureInterfaces(List<String> keys, String value, int callCount) throws Exception {
+  String putLabel = "put of %d B, ".formatted(value.length());
+  String label = "2 partitions, %d B each, ".formatted(value.length());
+  String key = keys.getFirst();
+  byte[] bytes = value.getBytes(StandardCharsets.UTF_8);
+  measureCall(putLabel + "Java", callCount, () -> client.put(key, bytes));
+  measureCall(label + "Java", callCount, () -> putKeys(keys, bytes));
+  String body =
+      keys.stream()
+          .map(name -> "{\"put\": \"%s\", \"value\": \"%s\"}".formatted(name, value))
+          .collect(Collectors.joining(",", "{\"operations\": [", "]}"));
+  measureCall(putLabel + "HTTP", callCount, () -> sendRequest("PUT", "keys/" + key, value));
+  measureCall(label + "HTTP", callCount, () -> sendRequest("POST", "transactions", body));
+  if (value.length() <= 100) {
+    measureCall(putLabel + "CLI", 3, () -> runCommand("put %s %s".formatted(key, value)));
+    String command = "txn --put %s %s --put %s %2$s".formatted(key, value, keys.getLast());
+    measureCall(label + "CLI", 3, () -> runCommand(command));
+  }
+  String field = ", \"value\": \"%s\"".formatted(HexFormat.of().formatHex(bytes));
+  measureAdapters(putLabel, callCount, "put", key, field);
+  String keysField = ", \"keys\": [\"%s\"]".formatted(String.join("\",\"", keys));
+  measureAdapters(label, callCount, "put_all_atomically", key, field + keysField);
+}
+
+/** Returns keys of {@code partitionCount} different partitions, among {@code keyCount} keys. */
+List<String> drawKeys(int partitionCount, int keyCount) {
+  Map<Integer, String> keysByPartition = new HashMap<>();
+  while (keysByPartition.size() < partitionCount) {
+    String key = "cross-" + ThreadLocalRandom.current().nextInt(keyCount);
+    keysByPartition.put(client.getPartition(key), key);
+  }
+  return List.copyOf(keysByPartition.values());
+}
+
+Object putKeys(List<String> keys, byte[] value) {
+  Transaction transaction = client.transaction();
+  keys.forEach(key -> transaction.put(key, value));
+  return transaction.commitWithResult();
 }
 
 void measureAdapters(String label, int callCount, String operation, String key, String fields)

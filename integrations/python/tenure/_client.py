@@ -119,7 +119,7 @@ class Client:
             raise
 
     def get_all_atomically(self, keys: Iterable[str]) -> dict[str, Entry]:
-        """Reads up to 128 `keys` of one partition at one instant, and returns those that exist."""
+        """Reads up to 128 `keys` of any partitions at one instant, and returns those that exist."""
         transaction = self.begin_transaction()
         unique_keys = dict.fromkeys(keys)
         for key in unique_keys:

@@ -44,11 +44,15 @@ class Entry:
 
 @dataclass(frozen=True)
 class Commit:
-    """A transaction's version, the new value of each incremented key, and each key that it read, or None if absent."""
+    """A transaction's version, the new value of each incremented key, and each key that it read, or None if absent.
+
+    With keys of several partitions the version is 0, and a write has the `transaction_id` of its changes.
+    """
 
     version: int
     counters: dict[str, int]
     values: dict[str, Entry | None] = field(default_factory=dict)
+    transaction_id: str | None = None
 
 
 @dataclass(frozen=True)
@@ -70,6 +74,8 @@ class Change:
     snapshot: bool = False
     permits: int | None = None
     weight: int | None = None
+    transaction_id: str | None = None
+    transaction_partitions: tuple[int, ...] = ()
 
 
 @dataclass(frozen=True)
@@ -120,5 +126,7 @@ def decode_batch(fields: Json, cursor: str) -> Batch:
     for change in fields["changes"]:
         known_fields = {name: change[name] for name in Change.__annotations__ if name in change}
         known_fields["value"] = decode_value(change)
+        if "transaction_partitions" in change:
+            known_fields["transaction_partitions"] = tuple(change["transaction_partitions"])
         changes.append(Change(**known_fields))
     return Batch(changes, cursor, fields.get("snapshot_complete", False))

@@ -9,7 +9,10 @@ from ._transport import Transport
 
 
 class Transaction:
-    """Operations in one partition, which `commit` applies atomically if all conditions hold."""
+    """Operations that `commit` applies atomically if all conditions hold.
+
+    The keys may be in several partitions, unless a lock is released or a key has a lease.
+    """
 
     def __init__(self, transport: Transport) -> None:
         self._transport = transport
@@ -73,7 +76,7 @@ class Transaction:
         for lock in self._released_locks:
             lock._released = True
         values = {key: entry and decode_entry(entry) for key, entry in response.get("values", {}).items()}
-        return Commit(response["version"], response.get("counters", {}), values)
+        return Commit(response["version"], response.get("counters", {}), values, response.get("transaction_id"))
 
 
 def encode_base64(value: bytes | str) -> str:

@@ -129,6 +129,16 @@ func (a *adapter) runCommand(ctx context.Context, c command) (any, error) {
 		commit, err := a.client.BeginTransaction().IfValue(c.Key, expected).Get(c.Key).Get(c.Key+"count").
 			Put(c.Key, value).Increment(c.Key+"count", 1, options...).Commit(ctx)
 		return encodeEntries(commit.Values), err
+	case "put_all_atomically":
+		transaction := a.client.BeginTransaction()
+		for _, key := range c.Keys {
+			transaction.Put(key, value)
+		}
+		commit, err := transaction.Commit(ctx)
+		return commit.Version, err
+	case "transfer":
+		commit, err := a.client.BeginTransaction().Increment(c.Key, -1, options...).Increment(c.Keys[0], 1).Commit(ctx)
+		return object{"version": commit.Version, "counters": commit.Counters, "id": commit.TransactionID}, err
 	case "scan":
 		keys := []string{}
 		for entry, err := range a.client.Scan(ctx, c.Key, tenure.ScanOptions{EndBefore: c.EndBefore, Reverse: c.Reverse, Limit: c.Limit}) {
@@ -196,11 +206,14 @@ func (a *adapter) runCommand(ctx context.Context, c command) (any, error) {
 		if !ok {
 			return nil, nil
 		}
-		values := []string{}
+		values, transactions := []string{}, [][]any{}
 		for _, change := range batch.Changes {
 			values = append(values, hex.EncodeToString(change.Value))
+			if change.TransactionID != "" {
+				transactions = append(transactions, []any{change.TransactionID, change.TransactionPartitions})
+			}
 		}
-		return object{"values": values, "cursor": batch.Cursor}, err
+		return object{"values": values, "transactions": transactions, "cursor": batch.Cursor}, err
 	default:
 		log.Fatalf("unknown operation %q", c.Operation)
 	}

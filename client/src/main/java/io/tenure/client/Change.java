@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -70,8 +71,8 @@ public interface Change {
   int partition();
 
   /**
-   * Returns the log index, which the changes of one transaction share. For a put it is the key's
-   * version.
+   * Returns the log index, which a transaction's changes in one partition share. For a put it is
+   * the key's version.
    */
   long index();
 
@@ -125,6 +126,23 @@ public interface Change {
    * expiry, and whenever {@link #time} is.
    */
   Optional<String> principal();
+
+  /**
+   * Returns the id that the changes of one transaction across partitions share. It is empty for any
+   * other change, and for a snapshot row.
+   */
+  default Optional<String> transactionId() {
+    return Optional.empty();
+  }
+
+  /**
+   * Returns the partitions in which that transaction writes, in ascending order, or none without a
+   * {@link #transactionId}. Each has at most one index with its changes, and none if it only
+   * deleted absent keys or delayed jobs.
+   */
+  default List<Integer> transactionPartitions() {
+    return List.of();
+  }
 
   /**
    * Returns whether a deadline caused this change: a lease or lock expired, or a key was deleted by

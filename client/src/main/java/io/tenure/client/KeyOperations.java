@@ -102,8 +102,8 @@ public interface KeyOperations {
   CompletableFuture<Map<String, KeyValue>> getAllAsync(Collection<String> keys);
 
   /**
-   * Like {@link #getAll}, but reads all keys at one instant. It takes up to 128 keys of one
-   * partition, whose values may have 4 MiB together.
+   * Like {@link #getAll}, but reads all keys at one instant. It takes up to 128 keys of any
+   * partitions, whose values may have 4 MiB together.
    */
   Map<String, KeyValue> getAllAtomically(Collection<String> keys);
 

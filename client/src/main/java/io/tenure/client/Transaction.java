@@ -5,9 +5,12 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Builds an atomic change of one partition: if every condition holds, all changes commit in one
- * record. Give its keys, and the locks that it acquires or releases, the same hash tag. Not
- * thread-safe.
+ * Builds an atomic change: if every condition holds, all changes commit. Not thread-safe.
+ *
+ * <p>With one hash tag for all keys it is one record of one partition. {@link #commitWithResult}
+ * also takes keys of several partitions, for about twice the latency. Such a transaction cannot
+ * acquire or release a lock or use a key with a lease, and is not ordered with the client's other
+ * writes in flight.
  */
 public interface Transaction {
   /** Requires that {@code key} has {@code version}. An absent key has version 0. */
@@ -95,6 +98,7 @@ public interface Transaction {
    *
    * @throws ConditionFailedException if a condition on a key does not hold
    * @throws StaleTokenException if a grant is not current
+   * @throws IllegalArgumentException if the keys are in several partitions
    * @throws IllegalStateException if the transaction acquires a lock or gets a key
    */
   long commit();
@@ -102,7 +106,8 @@ public interface Transaction {
   CompletableFuture<Long> commitAsync();
 
   /**
-   * Like {@link #commit}, and also returns the values read, the counters and the acquired lock.
+   * Like {@link #commit}, and also returns the values read, the counters and the acquired lock. The
+   * keys may be in any partitions.
    *
    * @throws LockHeldException if the lock to acquire is held
    */

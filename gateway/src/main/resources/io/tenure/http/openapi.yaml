@@ -146,7 +146,7 @@ paths:
   /v1/transactions:
     post:
       operationId: commitTransaction
-      summary: Apply all operations atomically if all conditions hold. Keys and locks must share a partition.
+      summary: Apply all operations atomically if all conditions hold. The keys may be in several partitions, unless a lock is acquired or released or a key has a lease.
       parameters: [{$ref: '#/components/parameters/IdempotencyKey'}, {$ref: '#/components/parameters/FirstAttempt'}, {$ref: '#/components/parameters/ReleaseSecret'}]
       requestBody:
         required: true
@@ -767,7 +767,8 @@ components:
       properties:
         key: {type: string}
         existed: {type: boolean, description: For a delete.}
-        version: {type: integer, format: int64, description: 'The new version, or 0 if nothing changed.'}
+        version: {type: integer, format: int64, description: 'The new version. It is 0 if nothing changed, or if the keys are in several partitions.'}
+        transaction_id: {type: string, description: Of a write with keys of several partitions. Its changes in the feed have it too.}
         revoked: {$ref: '#/components/schemas/Revoked'}
         counters: {type: object, description: The new value of each incremented key., additionalProperties: {type: integer, format: int64}}
         values:
@@ -1006,5 +1007,7 @@ components:
               ttl_ms: {type: integer, description: 'The TTL of a put, or the time left of a snapshot row.'}
               time: {type: string, format: date-time, description: The primary's wall clock. Absent from snapshot rows.}
               principal: {type: string, description: Who made the change.}
+              transaction_id: {type: string, description: Shared by the changes of a transaction across partitions.}
+              transaction_partitions: {type: array, items: {type: integer}, description: The partitions in which that transaction writes.}
               expiry: {type: boolean, description: A deadline caused the change.}
               snapshot: {type: boolean, description: The change is a row of the initial snapshot.}

@@ -6,6 +6,7 @@ import io.tenure.cli.common.ExitCodes;
 import io.tenure.cli.common.JsonLines;
 import io.tenure.cli.common.PlainText;
 import io.tenure.client.ConditionFailedException;
+import io.tenure.client.TenureClient;
 import io.tenure.client.UnavailableException;
 import io.tenure.core.manager.proto.AdminRequest;
 import io.tenure.core.manager.proto.ForcedRecovery;
@@ -13,13 +14,19 @@ import io.tenure.core.manager.proto.MemberId;
 import io.tenure.core.manager.proto.RecoveryCandidates;
 import io.tenure.core.manager.proto.RecoveryCandidates.Candidate;
 import io.tenure.core.manager.proto.StateCheck;
+import io.tenure.protocol.RecordId;
 import io.tenure.protocol.map.ClockIndex;
+import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -41,6 +48,10 @@ import picocli.CommandLine.Parameters;
 final class PartitionRecoverCommand extends AdminCommand {
   /** Half of the requests that a node lets wait for the manager. */
   private static final int MAX_PENDING_RECOVERIES = 32;
+
+  private static final String TRANSACTIONS_HINT =
+      "Then `tenure partition recover --list-transactions` lists the transactions across partitions"
+          + " that may have lost a part.";
 
   @Parameters(
       arity = "0..1",
@@ -67,8 +78,22 @@ final class PartitionRecoverCommand extends AdminCommand {
               + " at once.")
   boolean holdersStopped;
 
+  @Option(
+      names = "--list-transactions",
+      description =
+          "After a recovery, list the transactions across partitions that may have lost a part. It"
+              + " changes nothing.")
+  boolean listsTransactions;
+
   @Override
   void validateArguments() {
+    if (listsTransactions) {
+      if (all || nodeName != null || dataLossAccepted || holdersStopped) {
+        throw new IllegalArgumentException(
+            "--list-transactions excludes --all, --node, --accept-data-loss and --holders-stopped");
+      }
+      return;
+    }
     if (all == spec.commandLine().getParseResult().hasMatchedPositional(0)) {
       throw new IllegalArgumentException("pass exactly one of PARTITION and --all");
     }
@@ -88,6 +113,9 @@ final class PartitionRecoverCommand extends AdminCommand {
 
   @Override
   int runCommand(AdminClient client, PrintWriter out) throws InterruptedException {
+    if (listsTransactions) {
+      return listTransactions(client, out);
+    }
     if (all) {
       return recoverAllPartitions(client, out);
     }
@@ -124,6 +152,42 @@ final class PartitionRecoverCommand extends AdminCommand {
           "partition %d continues from index %d on %s, and serves once a second replica has"
               + " joined%n",
           partition, chosen.getReport().getIndex(), nodeName);
+      out.println(TRANSACTIONS_HINT);
+    }
+    return ExitCodes.SUCCESS;
+  }
+
+  private int listTransactions(AdminClient admin, PrintWriter out) throws InterruptedException {
+    LostTransactions search = new LostTransactions(admin.fetchMap().createUpdate(0).configs());
+    Map<RecordId, SortedSet<Integer>> transactions;
+    try (TenureClient client = arguments.connect()) {
+      transactions = new LinkedHashMap<>(search.findTransactions(client, arguments.getTimeout()));
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    if (spec.commandLine().getParseResult().hasMatchedPositional(0)) {
+      transactions.values().removeIf(partitions -> !partitions.contains(partition));
+    }
+    transactions.forEach(
+        (id, partitions) -> {
+          ObjectNode json = JsonLines.createObject().put("transaction_id", id.toString());
+          partitions.forEach(json.putArray("lost_partitions")::add);
+          out.println(
+              arguments.isJson()
+                  ? json
+                  : "transaction %s may have lost its part in partitions %s"
+                      .formatted(id, partitions));
+        });
+    if (transactions.isEmpty() && !arguments.isJson()) {
+      out.println("no retained record depends on one that a forced recovery has lost");
+    }
+    if (search.getRecoveredPartitions().size() > 1) {
+      spec.commandLine()
+          .getErr()
+          .printf(
+              "warning: %d partitions were recovered, whose earlier logs cannot be read; a"
+                  + " transaction among only those is not listed%n",
+              search.getRecoveredPartitions().size());
     }
     return ExitCodes.SUCCESS;
   }
@@ -181,6 +245,7 @@ final class PartitionRecoverCommand extends AdminCommand {
       out.printf(
           "recovered %d of %d affected partitions; each serves once a second replica has joined%n",
           recoveredCount, plan.steps().size());
+      out.println(TRANSACTIONS_HINT);
     } else {
       out.println(
           "Nothing has changed."

@@ -230,8 +230,9 @@ final class ContinuousBackup {
         SnapshotWriter.Snapshot written = snapshotWriter.writeParts(client, chainDirectory);
         Checkpoint checkpoint =
             log.saveCheckpoint(written.cursor(), startMillis, clock.estimateMillis());
-        written.manifest().writeFile(chainDirectory);
-        return new Chain(chainDirectory, written.manifest(), checkpoint);
+        Manifest manifest = written.manifest().withStartIndexes(written.startIndexes());
+        manifest.writeFile(chainDirectory);
+        return new Chain(chainDirectory, manifest, checkpoint);
       } catch (UnavailableException | OverloadedException exception) {
         errorWriter.println("warning: the snapshot starts again: " + exception.getMessage());
         Thread.sleep(RETRY_DELAY);

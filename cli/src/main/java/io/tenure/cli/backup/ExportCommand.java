@@ -5,6 +5,7 @@ import io.tenure.cli.common.ClientArguments;
 import io.tenure.cli.common.ExitCodes;
 import io.tenure.cli.common.JsonLines;
 import io.tenure.cli.common.OutputException;
+import io.tenure.cli.common.SnapshotReader;
 import io.tenure.client.Change;
 import io.tenure.client.FeedOptions;
 import io.tenure.client.TenureClient;

@@ -98,8 +98,8 @@ public final class RestoreCommand implements Callable<Integer> {
         JsonLines.createObject().put("changes", changeCount).put("restored", !verifyOnly);
     String text = "%s %d keys and changes".formatted(action, changeCount);
     if (point.getNewestChain().checkpoint() != null) {
-      json.put("time", point.time().toString());
-      text += ", complete up to " + point.time();
+      json.put("time", point.getTime().toString());
+      text += ", complete up to " + point.getTime();
     }
     spec.commandLine().getOut().println(arguments.isJson() ? json : text);
     return ExitCodes.SUCCESS;

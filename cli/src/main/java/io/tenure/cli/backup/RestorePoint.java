@@ -1,6 +1,7 @@
 package io.tenure.cli.backup;
 
 import io.tenure.protocol.Slots;
+import io.tenure.protocol.feed.TransactionMarker;
 import io.tenure.runtime.Sha256;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -16,15 +17,14 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One state of a backup. Each partition comes from one chain, whose log ends for it before its
- * first change after {@code lastMillis}, so a transaction is included whole or not at all.
- *
- * @param sources newest first
- * @param time the state has every write that was acknowledged before it, and TTLs count from it
+ * first change after {@code lastMillis}, or earlier where the {@link TransactionCut} requires it.
+ * So a transaction is included whole or not at all.
  */
-record RestorePoint(List<Source> sources, Instant time, long lastMillis) {
+final class RestorePoint {
   interface ChangeHandler {
     void handleChange(KeyChange change) throws InterruptedException;
   }
@@ -44,6 +44,27 @@ record RestorePoint(List<Source> sources, Instant time, long lastMillis) {
           !omittedPartitions.get(
               Slots.getPartition(key.getBytes(StandardCharsets.UTF_8), partitionCount));
     }
+  }
+
+  /** The cut of the logs, and how many segments of each source have changes that it needs. */
+  private record Plan(TransactionCut cut, List<Integer> segmentCounts) {}
+
+  /** Newest first. */
+  private final List<Source> sources;
+
+  private final Instant time;
+  private final long lastMillis;
+  private @Nullable Plan plan;
+
+  private RestorePoint(List<Source> sources, Instant time, long lastMillis) {
+    this.sources = sources;
+    this.time = time;
+    this.lastMillis = lastMillis;
+  }
+
+  /** The state has every write that was acknowledged before this time, and TTLs count from it. */
+  Instant getTime() {
+    return time;
   }
 
   /**
@@ -132,7 +153,7 @@ record RestorePoint(List<Source> sources, Instant time, long lastMillis) {
       // A change is dated before its commit, so a longer copy can have more before the same time.
       Map<Integer, Long> countsByPartition = new TreeMap<>();
       readLog(
-          sources.getFirst(),
+          0,
           _ -> true,
           new LongAdder(),
           entry -> countsByPartition.merge(entry.partition(), 1L, Long::sum));
@@ -155,12 +176,13 @@ record RestorePoint(List<Source> sources, Instant time, long lastMillis) {
   long readChanges(int partIndex, LongAdder progress, ChangeHandler handler)
       throws IOException, InterruptedException {
     long changeCount = 0;
-    for (Source source : sources) {
+    for (int sourceIndex = 0; sourceIndex < sources.size(); sourceIndex++) {
+      Source source = sources.get(sourceIndex);
       changeCount += readPart(source, partIndex, progress, handler);
       int partCount = source.chain.manifest().parts().size();
       changeCount +=
           readLog(
-              source,
+              sourceIndex,
               partition -> SnapshotWriter.getPartIndex(partition, partCount) == partIndex,
               progress,
               entry ->
@@ -197,28 +219,81 @@ record RestorePoint(List<Source> sources, Instant time, long lastMillis) {
   }
 
   private long readLog(
-      Source source, IntPredicate partitionFilter, LongAdder progress, EntryHandler handler)
+      int sourceIndex, IntPredicate partitionFilter, LongAdder progress, EntryHandler handler)
       throws IOException, InterruptedException {
-    BitSet endedPartitions = (BitSet) source.omittedPartitions.clone();
-    long changeCount = 0;
-    for (ChangeFile segment : source.chain.listSegments(lastMillis)) {
-      try (DataInputStream input = segment.openChanges()) {
-        for (long i = 0; i < segment.content().changes(); i++) {
-          TimedChange entry = TimedChange.readChange(input);
-          if (!partitionFilter.test(entry.partition())) {
-            continue;
-          }
-          if (entry.timeMillis() > lastMillis) {
-            endedPartitions.set(entry.partition());
-          }
-          if (!endedPartitions.get(entry.partition())) {
-            handler.handleEntry(entry);
-            changeCount++;
-          }
-          progress.increment();
-        }
+    Source source = sources.get(sourceIndex);
+    Plan logPlan = getPlan();
+    TransactionCut.Selector selector = logPlan.cut.createSelector();
+    LongAdder changeCount = new LongAdder();
+    List<ChangeFile> segments = source.chain.listSegments(Long.MAX_VALUE);
+    int listedCount = source.chain.listSegments(lastMillis).size();
+    for (int index = 0; index < logPlan.segmentCounts.get(sourceIndex); index++) {
+      int progressStep = index < listedCount ? 1 : 0;
+      readSegment(
+          segments.get(index),
+          entry -> {
+            if (partitionFilter.test(entry.partition())) {
+              if (!source.omittedPartitions.get(entry.partition())
+                  && selector.acceptChange(
+                      entry.partition(), entry.change(), entry.timeMillis() > lastMillis)) {
+                handler.handleEntry(entry);
+                changeCount.increment();
+              }
+              progress.add(progressStep);
+            }
+          });
+    }
+    return changeCount.sum();
+  }
+
+  private synchronized Plan getPlan() throws IOException, InterruptedException {
+    if (plan == null) {
+      // Every source has its partitions at least up to the start of the newest one, which is a cut.
+      TransactionCut cut =
+          new TransactionCut(getNewestChain().manifest().startIndexes(), /* checksCommits= */ true);
+      List<Integer> segmentCounts = new ArrayList<>();
+      for (Source source : sources) {
+        segmentCounts.add(addMarkers(source, cut));
+      }
+      plan = new Plan(cut, segmentCounts);
+    }
+    return plan;
+  }
+
+  /**
+   * Returns the number of segments read. A commit can follow the last that {@link #listFiles} has.
+   */
+  private int addMarkers(Source source, TransactionCut cut)
+      throws IOException, InterruptedException {
+    List<ChangeFile> segments = source.chain.listSegments(Long.MAX_VALUE);
+    int listedCount = source.chain.listSegments(lastMillis).size();
+    BitSet latePartitions = new BitSet();
+    int index = 0;
+    for (; index < listedCount || (index < segments.size() && cut.awaitsCommit()); index++) {
+      if (index >= listedCount) {
+        segments.get(index).verifyChecksum(_ -> {});
+      }
+      readSegment(
+          segments.get(index),
+          entry -> {
+            if (entry.timeMillis() > lastMillis) {
+              latePartitions.set(entry.partition());
+            }
+            TransactionMarker marker = TransactionCut.findMarker(entry.change());
+            if (marker != null && !source.omittedPartitions.get(entry.partition())) {
+              cut.addMarker(entry.partition(), marker, latePartitions.get(entry.partition()));
+            }
+          });
+    }
+    return index;
+  }
+
+  private static void readSegment(ChangeFile segment, EntryHandler handler)
+      throws IOException, InterruptedException {
+    try (DataInputStream input = segment.openChanges()) {
+      for (long i = 0; i < segment.content().changes(); i++) {
+        handler.handleEntry(TimedChange.readChange(input));
       }
     }
-    return changeCount;
   }
 }

@@ -43,15 +43,23 @@ final class ChangeFormat {
       json.putNull("value");
     }
     LockJson.putMode(json, change.lockMode());
-    return json.put("token", findToken(change))
+    json.put("token", findToken(change))
         .put("lease", findLease(change))
         .put("id", change.id())
         .put("expiry", change.isExpiry())
         .put("snapshot", change.isSnapshot())
         .put("ttl_ms", change.ttl().map(Duration::toMillis).orElse(null))
         .put("time", change.time().map(Timestamps::formatTime).orElse(null))
-        .put("principal", change.principal().orElse(null))
-        .toString();
+        .put("principal", change.principal().orElse(null));
+    change
+        .transactionId()
+        .ifPresent(
+            id ->
+                change
+                    .transactionPartitions()
+                    .forEach(
+                        json.put("transaction_id", id).putArray("transaction_partitions")::add));
+    return json.toString();
   }
 
   /** Returns the line that ends a batch whose cursors the application stores. */

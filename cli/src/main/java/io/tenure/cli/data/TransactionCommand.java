@@ -29,8 +29,9 @@ import picocli.CommandLine.Option;
 @Command(
     name = "txn",
     description = {
-      "Read and change several keys of one partition atomically.",
-      "Prints the new version, and then each key of --get that exists, with its value."
+      "Read and change several keys atomically, in any partitions.",
+      "Prints the new version, which is 0 if the keys are in several partitions, and then each key"
+          + " of --get that exists, with its value."
     },
     footer = "%nExample: tenure txn --put '{job-17}/result' ok --delete '{job-17}/spec'")
 public final class TransactionCommand extends ClientCommand {
@@ -179,6 +180,7 @@ public final class TransactionCommand extends ClientCommand {
     TransactionResult result = transaction.commitWithResult();
     long version = result.version();
     ObjectNode json = JsonLines.createObject().put("version", version);
+    result.transactionId().ifPresent(id -> json.put("transaction_id", id));
     if (!result.counters().isEmpty()) {
       result.counters().forEach(json.putObject("counters")::put);
     }

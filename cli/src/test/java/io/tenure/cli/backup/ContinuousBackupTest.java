@@ -140,7 +140,7 @@ class ContinuousBackupTest {
     process.destroy();
     process.waitFor();
     List<Chain> chains = Chain.readChains(backup);
-    assertThat(RestorePoint.selectLatest(chains).time()).isAfterOrEqualTo(stopTime);
+    assertThat(RestorePoint.selectLatest(chains).getTime()).isAfterOrEqualTo(stopTime);
     assertThat(chains.get(0).getEndTime()).isAfterOrEqualTo(chains.get(1).getStartTime());
 
     Files.write(ChangeFile.getPartPath(chains.getLast().directory(), 0), new byte[0]);

@@ -99,7 +99,7 @@ class RestorePointTest {
     writeChain(8_500, 8_700, createPut(20_000, otherPartition, "b", 0));
 
     assertThat(readKeys(selectLatest())).containsExactly("b 0", "row 2000", "a 0");
-    assertThat(selectLatest().time()).isEqualTo(Instant.ofEpochMilli(9_000));
+    assertThat(selectLatest().getTime()).isEqualTo(Instant.ofEpochMilli(9_000));
   }
 
   @Test
@@ -195,7 +195,7 @@ class RestorePointTest {
 
     RestorePoint point = RestorePoint.selectLatest(Chain.readChains(copy));
     assertThat(readKeys(point)).containsExactly("row 8000", "a0 0", "b0 0");
-    assertThat(point.time()).isEqualTo(Instant.ofEpochMilli(3_000));
+    assertThat(point.getTime()).isEqualTo(Instant.ofEpochMilli(3_000));
 
     Files.delete(ChangeFile.getSegmentPath(chain, 2));
     assertThatThrownBy(() -> readKeys(selectLatest()))

@@ -28,6 +28,8 @@ import io.tenure.client.consumer.FeedConsumer;
 import io.tenure.client.internal.support.Errors;
 import io.tenure.client.internal.support.TlsCredentials;
 import io.tenure.client.system.OperationClient;
+import io.tenure.protocol.AttemptId;
+import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.Keys;
 import io.tenure.protocol.Role;
 import io.tenure.protocol.access.Delegation;
@@ -42,6 +44,7 @@ import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Request;
 import io.tenure.protocol.request.Result;
+import io.tenure.protocol.request.TransactionStep;
 import io.tenure.runtime.Address;
 import io.tenure.server.process.BootClock;
 import io.tenure.transport.PemFile;
@@ -55,6 +58,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -140,6 +144,44 @@ class AuthorizationTest {
     }
     assertNotAuthorized(() -> shop.getAllAtomically(List.of("shop/{t}/a", "bank/{t}/balance")));
     assertThat(shop.getAllAtomically(List.of("shop/{v}/1"))).containsOnlyKeys("shop/{v}/1");
+  }
+
+  @Test
+  void checksEveryKeyOfTransactionAcrossPartitionsAndRefusesStepsOfClients() {
+    List<String> keys = IntStream.range(0, 8).mapToObj(index -> "shop/cross-" + index).toList();
+    Supplier<Transaction> writeAll =
+        () -> {
+          Transaction transaction = shop.transaction();
+          keys.forEach(key -> transaction.put(key, "1"));
+          return transaction;
+        };
+
+    for (int index = 0; index < 4; index++) {
+      String foreignKey = "bank/cross-" + index;
+      assertNotAuthorized(() -> writeAll.get().delete(foreignKey).commitWithResult());
+      assertNotAuthorized(() -> writeAll.get().get(foreignKey).commitWithResult());
+      assertNotAuthorized(() -> writeAll.get().ifAbsent(foreignKey).commitWithResult());
+    }
+    assertThat(shop.getAllAtomically(keys)).isEmpty();
+    try (FeedReader reader = admin.openFeed(FeedOptions.fromLatest().prefix("shop/cross-"))) {
+      assertThat(writeAll.get().commitWithResult().transactionId()).isPresent();
+      List<Change> changes = new ArrayList<>();
+      while (changes.size() < keys.size()) {
+        changes.addAll(reader.poll(Duration.ofSeconds(30)).orElseThrow().changes());
+      }
+      assertThat(changes.stream().map(change -> change.principal().orElseThrow()).distinct())
+          .singleElement()
+          .asString()
+          .startsWith("shop");
+    }
+    for (TenureClient client : List.of(shop, admin)) {
+      Result result =
+          OperationClient.of(client)
+              .submitOperation(0, new TransactionStep.Abort(new AttemptId(1, 1, 1)), null)
+              .join();
+      assertThat(result.hasCode(ErrorCode.NOT_AUTHORIZED)).isTrue();
+    }
+    keys.forEach(shop::delete);
   }
 
   @Test

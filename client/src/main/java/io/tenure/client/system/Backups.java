@@ -26,6 +26,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
@@ -59,7 +60,10 @@ public final class Backups {
     return ((BufferedFeedReader) reader).takeProgress();
   }
 
-  /** Makes the later feed readers of {@code client} also get the attempts and delays of jobs. */
+  /**
+   * Makes the later feed readers of {@code client} also get the attempts and delays of jobs, and
+   * the markers of transactions across partitions.
+   */
   public static void includeJobRows(TenureClient client) {
     Clients.getEngine(client).includeJobRows();
   }
@@ -72,6 +76,11 @@ public final class Backups {
   /** Returns the index that {@code cursor} has passed in each of its partitions. */
   public static long[] listIndexes(FeedCursor cursor) {
     return PositionCursor.of(cursor).listIndexes();
+  }
+
+  /** Returns {@code cursor} with some partitions moved back to the indexes of their records. */
+  public static FeedCursor rewindCursor(FeedCursor cursor, Map<Integer, Long> indexesByPartition) {
+    return PositionCursor.of(cursor).rewindTo(indexesByPartition);
   }
 
   /** Returns the one of {@link Origins} under which a restore keeps the id of {@code change}. */

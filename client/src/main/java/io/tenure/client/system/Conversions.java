@@ -94,8 +94,8 @@ public final class Conversions {
 
   /** The result has no lock, also if {@code transaction} acquired one. */
   public static TransactionResult toTransactionResult(
-      Operation.Transaction transaction, Result.Written written) {
-    return Results.toTransactionResult(transaction, written, null);
+      Operation.Transaction transaction, Result.Written written, int partitionCount) {
+    return Results.toTransactionResult(transaction, written, partitionCount, null);
   }
 
   public static ErrorCode toErrorCode(CloseReason reason) {

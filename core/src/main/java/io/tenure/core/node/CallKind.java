@@ -2,10 +2,14 @@ package io.tenure.core.node;
 
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
+import io.tenure.protocol.request.TransactionStep;
 
 /** Calls that wait for the same resource, and therefore share a queue. */
 enum CallKind {
-  /** Waits only for the event loop: renewals, lock polls, and the checks of fenced writes (R18). */
+  /**
+   * Waits only for the event loop: renewals, lock polls, the checks of fenced writes (R18), and the
+   * resolution of intents (T6).
+   */
   HOLD,
   /** Also waits for memory for its response. */
   READ,
@@ -32,6 +36,9 @@ enum CallKind {
           Operation.RevokeLease _,
           Operation.CancelWait _ ->
           WRITE;
+      case TransactionStep.Read _ -> READ;
+      case TransactionStep.Prepare _ -> WRITE;
+      case TransactionStep _ -> HOLD;
       case Operation.Renewal _, Operation.AwaitGrant _, Operation.CheckToken _ -> HOLD;
     };
   }

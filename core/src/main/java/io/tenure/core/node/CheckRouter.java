@@ -52,7 +52,7 @@ final class CheckRouter {
           if (!first.delivered
               && !isAnswer(result)
               && Objects.equals(relay, relaysByPrimaryId.get(primaryId))) {
-            relaysByPrimaryId.compute(primaryId, (_, _) -> findNextRelay(config, relay));
+            relaysByPrimaryId.compute(primaryId, (_, _) -> findNextRelay(map, self, config, relay));
           }
           first.deliverResult(result);
         });
@@ -72,7 +72,8 @@ final class CheckRouter {
   }
 
   /** The lock's secondaries come first, because they are known to be connected to its primary. */
-  private @Nullable Member findNextRelay(PartitionConfig config, @Nullable Member failedRelay) {
+  static @Nullable Member findNextRelay(
+      ClusterMap map, Member self, PartitionConfig config, @Nullable Member failedRelay) {
     List<Member> candidates =
         Stream.concat(config.inSync().stream(), map.getNodes().stream().map(NodeInfo::toMember))
             .filter(member -> map.isRunning(member) && !member.equals(self))

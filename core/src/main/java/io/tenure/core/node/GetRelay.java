@@ -42,8 +42,8 @@ final class GetRelay {
   }
 
   /**
-   * Adds an authorized call of a partition for which {@link #canRelay} holds. The token check of a
-   * node that cannot reach the primary is forwarded by itself.
+   * Adds an authorized call of a partition for which {@link #canRelay} holds. The token check or
+   * transaction step of a node that cannot reach the primary is forwarded by itself.
    */
   void addCall(PendingCall call) {
     Request request = call.getRequest();

@@ -149,6 +149,7 @@ public final class Node {
     getServices().replicas.handleTick(nowNanos);
     getServices().gateway.handleTick(nowNanos);
     logs.handleTick(nowNanos);
+    getServices().steps.handleTick(nowNanos);
     checkpointer.handleTick(nowNanos);
     Runnable stopCallback = onStopped;
     if (stopCallback != null && getServices().replicas.canStop()) {
@@ -164,12 +165,15 @@ public final class Node {
     final ClientGateway gateway;
     final FeedService feed;
     final WatchService watches;
+    final StepRouter steps;
 
     Services(Member self, ClusterMap map) {
       replicas = new Replicas(context, self, map, manager, logs, this);
       watches = new WatchService(context, replicas, logs.getStore());
       gateway = new ClientGateway(context, self, replicas, manager, watches);
       states.setGrantChecker(gateway.getGrantChecker());
+      steps = new StepRouter(context, self, replicas);
+      states.setStepSender(steps);
       feed =
           new FeedService(
               context,

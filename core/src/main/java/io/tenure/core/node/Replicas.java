@@ -473,7 +473,21 @@ public final class Replicas implements CommittedLogs {
 
   @Override
   public void confirmCommitIndex(int partition, LongConsumer callback) {
-    readCommitIndex(partition, ClockRange.NONE, callback);
+    if (findServingPrimary(partition) == null) {
+      callback.accept(-1);
+      return;
+    }
+    // The reply to a transaction precedes the records of its participants (T6).
+    getLog(partition)
+        .getState()
+        .awaitIntents(
+            resolved -> {
+              if (resolved) {
+                readCommitIndex(partition, ClockRange.NONE, callback);
+              } else {
+                callback.accept(-1);
+              }
+            });
   }
 
   /** Gives {@code callback} the commit index under R8 and R21, or -1 if this node cannot serve. */

@@ -7,6 +7,7 @@ import io.tenure.protocol.request.TrafficReport;
 import io.tenure.protocol.request.TrafficReport.Count;
 import io.tenure.protocol.request.TrafficReport.Kind;
 import io.tenure.protocol.request.TrafficReport.Subject;
+import io.tenure.protocol.request.TransactionStep;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -128,11 +129,14 @@ final class TrafficSampler {
         transaction.mutations().forEach(mutation -> visitNames(mutation, visitor));
         transaction.readKeys().forEach(key -> visitor.accept(Kind.KEY, key));
       }
+      case TransactionStep.Prepare prepare -> countNames(prepare.part(), weight);
+      case TransactionStep.Read read -> countNames(read.part(), weight);
       case Operation.GrantLease _,
           Operation.Renewal _,
           Operation.RevokeLease _,
           Operation.ShowLease _,
-          Operation.ShowTraffic _ -> {}
+          Operation.ShowTraffic _,
+          TransactionStep _ -> {}
     }
   }
 

@@ -53,6 +53,12 @@ public interface PartitionState {
   boolean hasCurrentGrant(byte[] lockName, long token);
 
   /**
+   * Passes true once the present intents have committed resolutions (T6), possibly during this
+   * call, and false if that takes too long or serving stops. Only called while serving.
+   */
+  void awaitIntents(Consumer<Boolean> callback);
+
+  /**
    * Forgets uncommitted changes, cancels timers and returns the unanswered calls. The uncommitted
    * records may still be applied later.
    */

@@ -23,6 +23,9 @@ public interface StateService {
   /** Sets how primaries check the grants of other partitions. Called before any replica serves. */
   void setGrantChecker(GrantChecker checker);
 
+  /** Sets how primaries send the steps of transactions. Called before any replica serves. */
+  void setStepSender(StepSender sender);
+
   /**
    * Starts to make every record applied so far durable, at the pace that {@link #advanceCheckpoint}
    * sets. Concurrent checkpoints share a flush.

@@ -171,6 +171,14 @@ final class EventStream {
     change.ttl().ifPresent(ttl -> json.put("ttl_ms", ttl.toMillis()));
     change.time().ifPresent(time -> json.put("time", Timestamps.formatTime(time)));
     change.principal().ifPresent(principal -> json.put("principal", principal));
+    change
+        .transactionId()
+        .ifPresent(
+            id ->
+                change
+                    .transactionPartitions()
+                    .forEach(
+                        json.put("transaction_id", id).putArray("transaction_partitions")::add));
     if (change.isExpiry()) {
       json.put("expiry", true);
     }

@@ -2,6 +2,7 @@ package io.tenure.http.api;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tenure.client.Fence;
+import io.tenure.client.TransactionResult;
 import io.tenure.client.system.Conversions;
 import io.tenure.http.server.ApiError;
 import io.tenure.http.server.ApiException;
@@ -159,38 +160,41 @@ public final class KeyApi {
     Parameters body = exchange.parseBody("conditions", "operations");
     ReleaseSecret secret = HoldSecret.readHeader(exchange).value();
     HoldSecret newSecret = HoldSecret.createForLease(exchange);
+    int partitionCount = clients.getClient(exchange).getPartitionCount();
     Operation.Transaction transaction =
         new Operation.Transaction(
-            body.getObjects("conditions").stream().map(KeyApi::parseCondition).toList(),
-            body.getObjects("operations").stream()
-                .filter(fields -> !fields.hasField("get"))
-                .<Mutation>mapMulti(
-                    (fields, mutations) -> {
-                      Mutation mutation = parseMutation(fields, secret, newSecret.value());
-                      mutations.accept(mutation);
-                      if (mutation instanceof Mutation.Put put && hasDelay(fields)) {
-                        mutations.accept(createDelay(put.key(), fields));
-                      }
-                    })
-                .toList(),
-            body.getObjects("operations").stream()
-                .filter(fields -> fields.hasField("get"))
-                .map(fields -> encodeField(fields.checkNames("get"), "get"))
-                .toList());
+                body.getObjects("conditions").stream().map(KeyApi::parseCondition).toList(),
+                body.getObjects("operations").stream()
+                    .filter(fields -> !fields.hasField("get"))
+                    .<Mutation>mapMulti(
+                        (fields, mutations) -> {
+                          Mutation mutation = parseMutation(fields, secret, newSecret.value());
+                          mutations.accept(mutation);
+                          if (mutation instanceof Mutation.Put put && hasDelay(fields)) {
+                            mutations.accept(createDelay(put.key(), fields));
+                          }
+                        })
+                    .toList(),
+                body.getObjects("operations").stream()
+                    .filter(fields -> fields.hasField("get"))
+                    .map(fields -> encodeField(fields.checkNames("get"), "get"))
+                    .toList())
+            .allowCrossPartition(partitionCount);
     Result.Written written = clients.runOperation(exchange, transaction, Result.Written.class);
+    TransactionResult result =
+        Conversions.toTransactionResult(transaction, written, partitionCount);
     ObjectNode json =
-        ResultJson.putRevoked(Json.createObject().put("version", written.index()), written);
-    if (!written.counters().isEmpty()) {
-      Conversions.toTransactionResult(transaction, written)
-          .counters()
-          .forEach(json.putObject("counters")::put);
+        ResultJson.putRevoked(Json.createObject().put("version", result.version()), written);
+    result.transactionId().ifPresent(id -> json.put("transaction_id", id));
+    if (!result.counters().isEmpty()) {
+      result.counters().forEach(json.putObject("counters")::put);
     }
     if (!transaction.readKeys().isEmpty()) {
       putValues(json.putObject("values"), transaction, written);
     }
     for (Mutation mutation : transaction.mutations()) {
       if (mutation instanceof Mutation.Acquire acquire) {
-        putGrant(json, acquire, written, clients.getClient(exchange).getPartitionCount());
+        putGrant(json, acquire, written, partitionCount);
         if (acquire.leaseId() == LeaseIds.NONE) {
           newSecret.addToResponse(json);
         }

@@ -1,8 +1,10 @@
 package io.tenure.protocol.access;
 
+import io.tenure.protocol.Role;
 import io.tenure.protocol.request.Condition;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
+import io.tenure.protocol.request.TransactionStep;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +24,12 @@ public final class OperationAuthorizer {
    * on stored data.
    */
   public @Nullable String findDenial(Operation operation) {
-    if (principal.isAdmin()) {
+    if (operation instanceof TransactionStep) {
+      return principal.canConnectAs(Role.REPLICATION)
+          ? null
+          : "principal '%s' is not a node, so it cannot send the steps of a transaction"
+              .formatted(principal.getName());
+    } else if (principal.isAdmin()) {
       return null;
     } else if (operation instanceof Operation.Get get) {
       return checkKey(Permission.READ, get.key());

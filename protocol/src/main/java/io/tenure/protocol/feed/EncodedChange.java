@@ -2,11 +2,14 @@ package io.tenure.protocol.feed;
 
 import io.tenure.protocol.LockShare;
 import io.tenure.protocol.Origins;
+import io.tenure.protocol.PartitionLists;
+import io.tenure.protocol.RecordId;
 import io.tenure.protocol.log.EffectKind;
 import io.tenure.protocol.log.EffectReader;
 import io.tenure.protocol.log.LogRecord;
 import io.tenure.protocol.log.RecordBody;
 import io.tenure.protocol.log.RecordMetadata;
+import io.tenure.protocol.log.TransactionEntry;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
 import java.nio.ByteBuffer;
@@ -14,6 +17,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -114,7 +118,7 @@ public class EncodedChange {
    */
   public static int writeChanges(
       ByteWriter writer, LogRecord record, FeedFilter filter, byte[]... prefixes) {
-    int changeCount = 0;
+    int changeCount = filter.includesJobRows() ? writeMarker(writer, record) : 0;
     EffectReader effect = RecordBody.openEffects(record);
     for (int ordinal = 0; effect.readNext(); ordinal++) {
       if (filter.includesKind(effect.getKind())
@@ -128,6 +132,41 @@ public class EncodedChange {
       }
     }
     return changeCount;
+  }
+
+  /** Writes the {@link TransactionMarker} of {@code record} and returns 1, or 0 if it has none. */
+  private static int writeMarker(ByteWriter writer, LogRecord record) {
+    TransactionEntry entry = TransactionEntry.readEntry(record.openBody());
+    if (entry == null || entry instanceof TransactionEntry.Abort) {
+      return 0;
+    }
+    int lengthOffset = writer.getSize();
+    writeHeader(writer, record.getIndex(), 0, EffectKind.PUT, 0, 0, 0);
+    writer.writeByte(0);
+    writeMetadata(writer, record.openBody());
+    writer.getArray()[lengthOffset] = (byte) (writer.getSize() - lengthOffset - 1);
+    writer.writeString(TransactionMarker.KEY);
+    writer.writeBytes(TransactionMarker.encodeValue(record, entry));
+    return 1;
+  }
+
+  private static void writeMetadata(ByteWriter writer, ByteReader body) {
+    int metadataLength = RecordMetadata.skipIfPresent(body);
+    writer.writeRaw(body.getArray(), body.getOffset() - metadataLength, metadataLength);
+  }
+
+  /**
+   * Writes the id and the partitions of the transaction whose record at {@code index} has {@code
+   * entry}.
+   */
+  private static void writeTransaction(ByteWriter writer, TransactionEntry entry, long index) {
+    if (entry instanceof TransactionEntry.Decision decision) {
+      new RecordId(decision.attempt().homePartition(), index).encode(writer);
+      PartitionLists.encode(decision.changedPartitions(), writer);
+    } else if (entry instanceof TransactionEntry.Commit commit) {
+      commit.decision().encode(writer);
+      PartitionLists.encode(commit.changedPartitions(), writer);
+    }
   }
 
   private static boolean hasAnyPrefix(EffectReader effect, byte[][] prefixes) {
@@ -159,8 +198,11 @@ public class EncodedChange {
         writer, record.getIndex(), ordinal, kind, effect.getLeaseId(), token, ttlMillis, share);
     writer.writeByte(RecordBody.isVersion1(record, effect) ? VERSION_1_FLAG : 0);
     ByteReader body = record.openBody();
-    int metadataLength = RecordMetadata.skipIfPresent(body);
-    writer.writeRaw(body.getArray(), body.getOffset() - metadataLength, metadataLength);
+    writeMetadata(writer, body);
+    ByteReader entry = TransactionEntry.readBlock(body);
+    if (entry != null) {
+      writeTransaction(writer, TransactionEntry.decode(entry), record.getIndex());
+    }
     writer.getArray()[lengthOffset] = (byte) (writer.getSize() - lengthOffset - 1);
     writer.writeVarInt(effect.getKeyLength());
     writer.writeRaw(effect.getArray(), effect.getKeyOffset(), effect.getKeyLength());
@@ -223,6 +265,31 @@ public class EncodedChange {
     ByteReader metadata = openMetadata();
     metadata.readVarLong();
     return metadata.readString();
+  }
+
+  public final Optional<String> transactionId() {
+    ByteReader fields = openTransactionFields();
+    return fields.getRemaining() == 0
+        ? Optional.empty()
+        : Optional.of(RecordId.decode(fields).toString());
+  }
+
+  public final List<Integer> transactionPartitions() {
+    ByteReader fields = openTransactionFields();
+    if (fields.getRemaining() == 0) {
+      return List.of();
+    }
+    RecordId.decode(fields);
+    return PartitionLists.decode(fields);
+  }
+
+  private ByteReader openTransactionFields() {
+    ByteReader metadata = openMetadata();
+    if (metadataLength != 0) {
+      metadata.readVarLong();
+      metadata.skip(metadata.readVarInt());
+    }
+    return metadata;
   }
 
   private ByteReader openMetadata() {

@@ -113,7 +113,10 @@ public record FeedFilter(String prefix, int kindMask, boolean exact, List<String
     return (kindMask & (1 << kind.ordinal())) != 0;
   }
 
-  /** Returns this filter with the keys of {@link io.tenure.protocol.JobRow}. */
+  /**
+   * Returns this filter with the keys of {@link io.tenure.protocol.JobRow}, and with every {@link
+   * TransactionMarker}.
+   */
   public FeedFilter withJobRows() {
     return new FeedFilter(prefix, kindMask | JOB_ROWS_BIT, exact, alternatives);
   }

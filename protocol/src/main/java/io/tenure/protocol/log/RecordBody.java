@@ -7,8 +7,8 @@ import io.tenure.runtime.MalformedDataException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The body of an {@code EFFECTS} record is optional {@link RecordMetadata}, a {@link Cause}, then
- * any number of {@link Effect}s.
+ * The body of an {@code EFFECTS} record is optional {@link RecordMetadata}, an optional {@link
+ * TransactionEntry}, a {@link Cause}, then any number of {@link Effect}s.
  */
 public final class RecordBody {
   private RecordBody() {}
@@ -37,9 +37,10 @@ public final class RecordBody {
   public sealed interface Cause {
     void encode(ByteWriter writer);
 
-    /** Decodes the cause at the start of a body, after any metadata. */
+    /** Decodes the cause at the start of a body, after any metadata and transaction entry. */
     static Cause decode(ByteReader reader) {
       RecordMetadata.skipIfPresent(reader);
+      TransactionEntry.readBlock(reader);
       int type = reader.readByte();
       return switch (type) {
         case Call.VERSION_1_TYPE, Call.TYPE -> Call.decodeFields(type, reader);

@@ -9,6 +9,18 @@ import org.jspecify.annotations.Nullable;
 /** A change to one key or lock, sent by itself or in an {@link Operation.Transaction}. */
 @SuppressWarnings("ArrayRecordComponent")
 public sealed interface Mutation extends Operation {
+  /** Returns the key, or null for a change of a lock. */
+  default byte @Nullable [] findKey() {
+    if (this instanceof Put put) {
+      return put.key();
+    } else if (this instanceof Delete delete) {
+      return delete.key();
+    } else if (this instanceof Increment increment) {
+      return increment.key();
+    }
+    return this instanceof Delay delay ? delay.key() : null;
+  }
+
   /** Decodes the fields that follow {@code type}. */
   static Mutation decodeFields(int type, ByteReader reader) {
     return switch (type) {

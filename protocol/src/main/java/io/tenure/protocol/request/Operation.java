@@ -2,9 +2,11 @@ package io.tenure.protocol.request;
 
 import io.tenure.protocol.LeaseIds;
 import io.tenure.protocol.Limits;
+import io.tenure.protocol.Slots;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
 import io.tenure.runtime.Extensions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("ArrayRecordComponent")
 public sealed interface Operation
     permits Mutation,
+        TransactionStep,
         Operation.Get,
         Operation.Scan,
         Operation.Transaction,
@@ -88,15 +91,14 @@ public sealed interface Operation
     return switch (type) {
       case Get.TYPE -> new Get(reader.readBytes());
       case Scan.TYPE, Scan.RANGE_TYPE -> Scan.decodeFields(reader);
-      case Transaction.TYPE, Transaction.READING_TYPE ->
-          new Transaction(
-              reader.readStructures(Limits.MAX_TRANSACTION_OPERATIONS, Condition::decode),
-              reader.readStructures(
-                  Limits.MAX_TRANSACTION_OPERATIONS,
-                  element -> Mutation.decodeFields(element.readByte(), element)),
-              type == Transaction.TYPE
-                  ? List.of()
-                  : reader.readList(Limits.MAX_TRANSACTION_OPERATIONS, ByteReader::readBytes));
+      case Transaction.TYPE, Transaction.READING_TYPE, Transaction.CROSS_PARTITION_TYPE ->
+          Transaction.decodeFields(type, reader);
+      case TransactionStep.Prepare.TYPE,
+          TransactionStep.Read.TYPE,
+          TransactionStep.Commit.TYPE,
+          TransactionStep.Abort.TYPE,
+          TransactionStep.Query.TYPE ->
+          TransactionStep.decodeFields(type, reader);
       case ClaimNext.TYPE, ClaimNext.DEAD_LETTER_TYPE ->
           new ClaimNext(
               reader.readBytes(),
@@ -340,18 +342,74 @@ public sealed interface Operation
    *
    * @param readKeys the keys whose rows the result has, as they were before the mutations. With
    *     them and without mutations the transaction is a read, which has no request id
+   * @param crossPartition whether the keys are in several partitions. The request then goes to the
+   *     highest of them (T1), R22 does not apply, and the result's index is that of the decision,
+   *     which is no version of the other partitions' keys
    */
-  record Transaction(List<Condition> conditions, List<Mutation> mutations, List<byte[]> readKeys)
+  record Transaction(
+      List<Condition> conditions,
+      List<Mutation> mutations,
+      List<byte[]> readKeys,
+      boolean crossPartition)
       implements Operation {
     static final int TYPE = 6;
     static final int READING_TYPE = 25;
+    static final int CROSS_PARTITION_TYPE = 32;
+
+    public Transaction(
+        List<Condition> conditions, List<Mutation> mutations, List<byte[]> readKeys) {
+      this(conditions, mutations, readKeys, /* crossPartition= */ false);
+    }
 
     public Transaction(List<Condition> conditions, List<Mutation> mutations) {
       this(conditions, mutations, List.of());
     }
 
     public Transaction withMutations(List<Mutation> newMutations) {
-      return new Transaction(conditions, newMutations, readKeys);
+      return new Transaction(conditions, newMutations, readKeys, crossPartition);
+    }
+
+    /** Returns this transaction, marked as {@link #crossPartition} if its keys require that. */
+    public Transaction allowCrossPartition(int partitionCount) {
+      List<byte[]> keys = listKeys();
+      int firstPartition = keys.isEmpty() ? 0 : Slots.getPartition(keys.get(0), partitionCount);
+      for (int i = 1; i < keys.size(); i++) {
+        if (Slots.getPartition(keys.get(i), partitionCount) != firstPartition) {
+          return new Transaction(conditions, mutations, readKeys, /* crossPartition= */ true);
+        }
+      }
+      return this;
+    }
+
+    /**
+     * Returns the keys that are read, tested or changed, with repetitions and without lock names.
+     */
+    public List<byte[]> listKeys() {
+      List<byte[]> keys = new ArrayList<>(readKeys);
+      for (Condition condition : conditions) {
+        if (!(condition instanceof Condition.LockHeld)) {
+          keys.add(condition.key());
+        }
+      }
+      for (Mutation mutation : mutations) {
+        byte[] key = mutation.findKey();
+        if (key != null) {
+          keys.add(key);
+        }
+      }
+      return keys;
+    }
+
+    static Transaction decodeFields(int type, ByteReader reader) {
+      return new Transaction(
+          reader.readStructures(Limits.MAX_TRANSACTION_OPERATIONS, Condition::decode),
+          reader.readStructures(
+              Limits.MAX_TRANSACTION_OPERATIONS,
+              element -> Mutation.decodeFields(element.readByte(), element)),
+          type == TYPE
+              ? List.of()
+              : reader.readList(Limits.MAX_TRANSACTION_OPERATIONS, ByteReader::readBytes),
+          type == CROSS_PARTITION_TYPE);
     }
 
     @Override
@@ -361,6 +419,9 @@ public sealed interface Operation
 
     @Override
     public @Nullable String findLevel3Feature() {
+      if (crossPartition) {
+        return "a transaction across partitions";
+      }
       return readsValues() ? "a get or value condition in a transaction" : null;
     }
 
@@ -376,10 +437,11 @@ public sealed interface Operation
 
     @Override
     public void encode(ByteWriter writer) {
-      writer.writeByte(readKeys.isEmpty() ? TYPE : READING_TYPE);
+      int type = crossPartition ? CROSS_PARTITION_TYPE : readKeys.isEmpty() ? TYPE : READING_TYPE;
+      writer.writeByte(type);
       writer.writeStructures(conditions, Condition::encode);
       writer.writeStructures(mutations, Mutation::encode);
-      if (!readKeys.isEmpty()) {
+      if (type != TYPE) {
         writer.writeList(readKeys, (key, target) -> target.writeBytes(key));
       }
     }

@@ -26,6 +26,7 @@ public final class OperationValidator {
   private final int partitionCount;
   private int partition = ANY_PARTITION;
   private long byteCount;
+  private boolean crossPartition;
 
   private OperationValidator(int partitionCount) {
     this.partitionCount = partitionCount;
@@ -33,7 +34,8 @@ public final class OperationValidator {
 
   /**
    * Returns the partition of the operation's keys, locks and leases, or {@link #ANY_PARTITION}. A
-   * transaction's fences may name locks of other partitions (R18).
+   * transaction's fences may name locks of other partitions (R18). For a transaction across
+   * partitions it is the highest partition of its keys (T1).
    *
    * @throws IllegalArgumentException if a limit is exceeded or they span partitions
    */
@@ -105,6 +107,12 @@ public final class OperationValidator {
               start -> Limits.checkRange("partition", start.partition(), 0, partitionCount - 1));
     } else if (operation instanceof Operation.ListLocks list) {
       checkPage(list.prefix(), list.startAfter(), list.limit());
+    } else if (operation instanceof TransactionStep.Prepare prepare) {
+      Limits.checkRange("home partition", prepare.attempt().homePartition(), 0, partitionCount - 1);
+      checkPart(prepare.part());
+    } else if (operation instanceof TransactionStep.Read read) {
+      Limits.checkRange("mutation count of a read", read.part().mutations().size(), 0, 0);
+      checkPart(read.part());
     }
   }
 
@@ -179,7 +187,46 @@ public final class OperationValidator {
     }
   }
 
+  private void checkPart(Operation.Transaction part) {
+    if (part.crossPartition()
+        || part.conditions().stream().anyMatch(Condition.LockHeld.class::isInstance)) {
+      throw new IllegalArgumentException(
+          "a participant's part has a fence or keys of other partitions");
+    }
+    checkCrossPartitionOperations(part);
+    checkTransaction(part);
+  }
+
+  /** The end of a lease must never wait for another partition, and so for no intent. */
+  private static void checkCrossPartitionOperations(Operation.Transaction transaction) {
+    for (Mutation mutation : transaction.mutations()) {
+      if (mutation.findKey() == null) {
+        throw new IllegalArgumentException(
+            "a transaction with keys of several partitions cannot acquire or release a lock; do"
+                + " that in a call of its own, or use one {hash tag} for all of them");
+      }
+      if (mutation instanceof Mutation.Put put && put.leaseId() != LeaseIds.NONE) {
+        throw new IllegalArgumentException(
+            "a transaction with keys of several partitions cannot attach key %s to lease %d; use one {hash tag} for all of them"
+                .formatted(Keys.formatKey(put.key()), put.leaseId()));
+      }
+    }
+    for (byte[] key : transaction.listKeys()) {
+      if (Keys.isInternal(key)) {
+        throw new IllegalArgumentException(
+            "key %s has the prefix of Tenure's own keys".formatted(Keys.formatKey(key)));
+      }
+    }
+  }
+
   private void checkTransaction(Operation.Transaction transaction) {
+    if (transaction.crossPartition()) {
+      crossPartition = true;
+      checkCrossPartitionOperations(transaction);
+      if (transaction.listKeys().isEmpty()) {
+        throw new IllegalArgumentException("a transaction across partitions has no key");
+      }
+    }
     Limits.checkRange(
         "transaction operation count",
         (long) transaction.conditions().size()
@@ -287,10 +334,10 @@ public final class OperationValidator {
   private void checkKey(String parameter, byte[] key) {
     checkKeySize(parameter, key);
     int keyPartition = Slots.getPartition(key, partitionCount);
-    if (partition != ANY_PARTITION && partition != keyPartition) {
+    if (partition != ANY_PARTITION && partition != keyPartition && !crossPartition) {
       throw createPartitionError(parameter + " " + Keys.formatKey(key), keyPartition);
     }
-    partition = keyPartition;
+    partition = Math.max(partition, keyPartition);
   }
 
   private void checkLease(long leaseId) {

@@ -7,8 +7,8 @@ import io.tenure.runtime.MalformedDataException;
 import io.tenure.runtime.Message;
 
 /**
- * A get or token check that the receiver forwards to the partition's primary. It gets a {@link
- * Response}.
+ * A get, token check or transaction step that the receiver forwards to the partition's primary. It
+ * gets a {@link Response}.
  */
 public record RelayedGet(Request request) implements Message {
   @Override
@@ -24,9 +24,10 @@ public record RelayedGet(Request request) implements Message {
   public static RelayedGet decode(ByteReader reader) {
     Request request = Request.decode(reader);
     if (!(request.operation() instanceof Operation.Get
-        || request.operation() instanceof Operation.CheckToken)) {
+        || request.operation() instanceof Operation.CheckToken
+        || request.operation() instanceof TransactionStep)) {
       throw new MalformedDataException(
-          "relayed operation is %s; expected Get or CheckToken"
+          "relayed operation is %s; expected Get, CheckToken or a transaction step"
               .formatted(request.operation().getClass().getSimpleName()));
     }
     return new RelayedGet(request);

@@ -41,7 +41,8 @@ final class HistoryCodec {
     VALUE_CONDITION,
     INCREMENT,
     GRANT_HELD,
-    JOB_CLAIM
+    JOB_CLAIM,
+    TRANSACTION_CALL
   }
 
   private HistoryCodec() {}
@@ -149,6 +150,15 @@ final class HistoryCodec {
         out.writeLong(increment.max());
         out.writeLong(increment.value());
       }
+      case HistoryEvent.TransactionCall call -> {
+        out.writeEnum(Tag.TRANSACTION_CALL);
+        out.writeVarInt(call.clientId());
+        out.writeLong(call.startNanos());
+        out.writeLong(call.endNanos());
+        out.writeEnum(call.outcome());
+        out.writeList(call.reads(), HistoryCodec::encodeKeyState);
+        out.writeList(call.writes(), HistoryCodec::encodeKeyState);
+      }
       case HistoryEvent.JobClaim claim -> {
         out.writeEnum(Tag.JOB_CLAIM);
         out.writeVarInt(claim.clientId());
@@ -205,6 +215,18 @@ final class HistoryCodec {
         out.writeLong(lag.lagNanos());
       }
     }
+  }
+
+  private static void encodeKeyState(HistoryEvent.TransactionCall.KeyState state, ByteWriter out) {
+    out.writeString(state.key());
+    out.writeLong(state.valueId());
+    out.writeVarLong(state.version());
+  }
+
+  private static HistoryEvent.TransactionCall.KeyState decodeKeyState(
+      ByteReader in, Map<String, String> names) {
+    return new HistoryEvent.TransactionCall.KeyState(
+        readName(in, names), in.readLong(), in.readVarLong());
   }
 
   private static String readName(ByteReader in, Map<String, String> names) {
@@ -285,6 +307,14 @@ final class HistoryCodec {
       case INCREMENT ->
           new HistoryEvent.Increment(
               in.readVarInt(), in.readString(), in.readLong(), in.readLong(), in.readLong());
+      case TRANSACTION_CALL ->
+          new HistoryEvent.TransactionCall(
+              in.readVarInt(),
+              in.readLong(),
+              in.readLong(),
+              in.readEnum(Outcome.values()),
+              in.readList(source -> decodeKeyState(source, names)),
+              in.readList(source -> decodeKeyState(source, names)));
       case JOB_CLAIM ->
           new HistoryEvent.JobClaim(
               in.readVarInt(),

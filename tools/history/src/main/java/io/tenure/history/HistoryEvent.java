@@ -130,6 +130,25 @@ public sealed interface HistoryEvent {
   record ValueCondition(int clientId, String key, long valueId, long version)
       implements HistoryEvent {}
 
+  /**
+   * A call on keys of any partitions. Every call on those keys is recorded in this form, and no two
+   * puts of one key have the same value.
+   *
+   * @param reads what its gets returned; none unless the outcome is {@code OK}
+   * @param writes the values that it sent, with version 0
+   */
+  record TransactionCall(
+      int clientId,
+      long startNanos,
+      long endNanos,
+      Outcome outcome,
+      List<KeyState> reads,
+      List<KeyState> writes)
+      implements HistoryEvent {
+    /** {@code valueId} is {@link #ABSENT} for an absent key or a delete. */
+    public record KeyState(String key, long valueId, long version) {}
+  }
+
   /** An increment with the bounds {@code min} and {@code max} returned {@code value}. */
   record Increment(int clientId, String key, long min, long max, long value)
       implements HistoryEvent {}

@@ -19,11 +19,16 @@ import io.tenure.history.HistoryEvent.KeyCall;
 import io.tenure.history.HistoryEvent.LockCall;
 import io.tenure.history.HistoryEvent.Outcome;
 import io.tenure.history.HistoryEvent.SendOrder;
+import io.tenure.history.HistoryEvent.TransactionCall.KeyState;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,11 +102,49 @@ public final class RecordingClient {
   }
 
   /**
-   * The transaction may have one fence and one write per key, and may release only a {@link Lock}
-   * of this client.
+   * The transaction must be within one partition. It may have one fence and one write per key, and
+   * may release only a {@link Lock} of this client.
    */
   public Transaction createTransaction() {
     return new RecordingTransaction(this, client.transaction(), lastTransactionId::incrementAndGet);
+  }
+
+  /**
+   * Records {@code call}, which gets {@code readKeys} and writes {@code values}, in any partitions.
+   * An empty value stands for a delete. The recorder's filter must exclude these keys.
+   */
+  public CompletableFuture<Map<String, KeyValue>> recordTransaction(
+      Collection<String> readKeys,
+      Map<String, Optional<byte[]>> values,
+      Supplier<CompletableFuture<Map<String, KeyValue>>> call) {
+    List<KeyState> writes =
+        values.entrySet().stream()
+            .map(
+                write ->
+                    new KeyState(
+                        write.getKey(),
+                        write.getValue().map(Fingerprints::computeValueId).orElse(ABSENT),
+                        0))
+            .toList();
+    long startNanos = clock.getNanos();
+    return recorder.recordCall(
+        call.get(),
+        (outcome, entries) ->
+            new HistoryEvent.TransactionCall(
+                clientId,
+                startNanos,
+                clock.getNanos(),
+                outcome,
+                entries == null
+                    ? List.of()
+                    : readKeys.stream().map(key -> toKeyState(key, entries.get(key))).toList(),
+                writes));
+  }
+
+  private static KeyState toKeyState(String key, @Nullable KeyValue entry) {
+    return entry == null
+        ? new KeyState(key, ABSENT, ABSENT)
+        : new KeyState(key, Fingerprints.computeValueId(entry.value()), entry.version());
   }
 
   /**

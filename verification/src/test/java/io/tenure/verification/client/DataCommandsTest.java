@@ -135,6 +135,24 @@ class DataCommandsTest {
   }
 
   @Test
+  void movesKeyBetweenPartitions() throws Exception {
+    assertThat(client.getPartition("{c}/order")).isNotEqualTo(client.getPartition("{d}/order"));
+    client.put("{c}/order", "new");
+    String move = "txn --if-value {c}/order new --delete {c}/order --put {d}/order new";
+
+    JsonNode result = runJson(move);
+
+    assertThat(result.get("version").asLong()).isZero();
+    assertThat(commands.runCommand(1, move)).contains("{c}/order");
+    assertThat(commands.runCommand(0, "txn --get {c}/order --get {d}/order"))
+        .isEqualTo("0\n{d}/order\tnew");
+    JsonNode change = runJson("feed --from earliest --prefix {d}/order --limit 1");
+    assertThat(change.get("transaction_id")).isNotNull().isEqualTo(result.get("transaction_id"));
+    assertThat(change.get("transaction_partitions")).hasSize(2);
+    assertThat(commands.runCommand(2, move + " --acquire {c}/lock")).contains("{hash tag}");
+  }
+
+  @Test
   void appliesBoundsToPrecedingIncrement() throws Exception {
     assertThat(commands.runCommand(0, "increment {stock}/a 5 --max 5")).isEqualTo("5");
     assertThat(commands.runCommand(1, "increment {stock}/a -8 --min 0")).contains("at least 0");

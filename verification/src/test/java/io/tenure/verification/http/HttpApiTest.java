@@ -301,6 +301,36 @@ class HttpApiTest {
   }
 
   @Test
+  void commitsTransactionAcrossPartitionsOncePerIdempotencyKey() throws IOException {
+    String body =
+        "{'conditions': [{'key': '{d}/order', 'version': 0}], 'operations': [{'put': '{d}/order',"
+            + " 'value': 'moved'}, {'increment': '{c}/count'}, {'get': '{c}/count'}]}";
+
+    JsonNode result =
+        node.withIdempotencyKey("move").expectSuccess("POST", "/v1/transactions", body);
+
+    assertThat(otherNode.withIdempotencyKey("move").expectSuccess("POST", "/v1/transactions", body))
+        .isEqualTo(result);
+    assertThat(result.get("version").asLong()).isZero();
+    assertThat(result.get("transaction_id").asText()).matches("\\d+\\.\\d+");
+    assertThat(result.get("values").get("{c}/count").isNull()).isTrue();
+    assertThat(
+            node.expectError(409, "condition_failed", "POST", "/v1/transactions", body)
+                .get("key")
+                .asText())
+        .isEqualTo("{d}/order");
+    assertThat(
+            node.expectSuccess(
+                    "POST",
+                    "/v1/transactions",
+                    "{'operations': [{'get': '{c}/count'}, {'get': '{d}/order'}]}")
+                .get("values")
+                .findValuesAsText("value"))
+        .containsExactly("1", "moved");
+    node.expectSuccess("DELETE", "/v1/keys/{d}/order", "");
+  }
+
+  @Test
   void fencesTransactionByLockOfAnotherPartition() throws IOException {
     assertThat(Slots.getPartition(new byte[] {'c'}, 16))
         .isNotEqualTo(Slots.getPartition(new byte[] {'d'}, 16));
@@ -367,7 +397,7 @@ class HttpApiTest {
           POST   | /v1/locks/invalid | {                      | JSON
           POST   | /v1/transactions | {'conditions': {}}      | array
           POST   | /v1/transactions | {'operations': [{'put': 'invalid', 'value': 1}]}   | string
-          POST   | /v1/transactions | {'operations': [{'delete': 'a'}, {'delete': 'b'}]} | partition
+          POST   | /v1/transactions | {'operations': [{'delete': 'a'}, {'delete': 'b'}, {'release': 'a', 'token': 1}]} | partition
           POST   | /v1/transactions | {}                      | transaction
           GET    | /v1/leases/-1                              | `` | lease
           GET    | /v1/keys?limit=10001                       | `` | 10000

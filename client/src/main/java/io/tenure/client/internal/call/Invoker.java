@@ -58,6 +58,10 @@ public final class Invoker {
                 + (long) options.getMaxCallsInFlight() * SubmissionQueue.CALL_BYTES);
   }
 
+  public int getPartitionCount() {
+    return partitionCount;
+  }
+
   /** Checks the limits and returns the operation's partition. */
   public int validateOperation(Operation operation) {
     return OperationValidator.validateOperation(operation, partitionCount);

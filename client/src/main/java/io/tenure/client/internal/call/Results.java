@@ -11,9 +11,11 @@ import io.tenure.client.TransactionResult;
 import io.tenure.client.internal.support.Errors;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.LockShare;
+import io.tenure.protocol.RecordId;
 import io.tenure.protocol.request.LockStatus;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
+import io.tenure.protocol.request.OperationValidator;
 import io.tenure.protocol.request.Result;
 import io.tenure.protocol.request.ScanRow;
 import java.nio.charset.StandardCharsets;
@@ -53,7 +55,7 @@ public final class Results {
   }
 
   public static TransactionResult toTransactionResult(
-      Operation.Transaction transaction, Result result, @Nullable Lock lock) {
+      Operation.Transaction transaction, Result result, int partitionCount, @Nullable Lock lock) {
     Result.Written written = Errors.requireResult(result, Result.Written.class);
     Map<String, Long> counters = new LinkedHashMap<>();
     for (Mutation mutation : transaction.mutations()) {
@@ -65,11 +67,20 @@ public final class Results {
     written.readRows().stream()
         .map(Results::toEntry)
         .forEach(entry -> values.put(entry.key(), entry));
+    Optional<String> id =
+        transaction.crossPartition() && transaction.isWrite()
+            ? Optional.of(
+                new RecordId(
+                        OperationValidator.validateOperation(transaction, partitionCount),
+                        written.index())
+                    .toString())
+            : Optional.empty();
     return new TransactionResult(
-        written.index(),
+        transaction.crossPartition() ? 0 : written.index(),
         Collections.unmodifiableMap(counters),
         Collections.unmodifiableMap(values),
-        Optional.ofNullable(lock));
+        Optional.ofNullable(lock),
+        id);
   }
 
   public static KeyValue toEntry(ScanRow row) {

@@ -487,9 +487,12 @@ final class DefaultClient implements TenureClient {
     }
     Operation.Transaction read =
         new Operation.Transaction(
-            List.of(), List.of(), keys.stream().distinct().map(Operations::encodeKey).toList());
+                List.of(), List.of(), keys.stream().distinct().map(Operations::encodeKey).toList())
+            .allowCrossPartition(partitionCount);
     return invoker.submitCall(
-        read, result -> Results.toTransactionResult(read, result, null).values(), caller);
+        read,
+        result -> Results.toTransactionResult(read, result, partitionCount, null).values(),
+        caller);
   }
 
   private CompletableFuture<Optional<ClaimedKey>> submitClaim(

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -109,6 +110,15 @@ public final class PositionCursor implements FeedCursor {
 
   PositionCursor withPositions(@Nullable Position[] newPositions) {
     return new PositionCursor(clusterId, filter, newPositions, keepsVersion1Ids);
+  }
+
+  /** Returns this cursor with some partitions moved back to the indexes of their records. */
+  public PositionCursor rewindTo(Map<Integer, Long> indexesByPartition) {
+    @Nullable Position[] rewound = copyPositions();
+    indexesByPartition.forEach(
+        (partition, index) ->
+            rewound[partition] = getPosition(partition).advanceTo(index, /* newPrimaryEpoch= */ 0));
+    return withPositions(rewound);
   }
 
   PositionCursor withFilter(FeedFilter newFilter) {

@@ -92,7 +92,11 @@ public final class AcquiringTransaction {
 
   private void deliverResult(Lock lock) {
     if (!future.complete(
-        Results.toTransactionResult(transaction, Objects.requireNonNull(committed), lock))) {
+        Results.toTransactionResult(
+            transaction,
+            Objects.requireNonNull(committed),
+            engine.getRoutes().getPartitionCount(),
+            lock))) {
       var unused = lock.releaseAsync();
     }
   }

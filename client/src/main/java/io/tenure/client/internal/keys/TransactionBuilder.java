@@ -175,10 +175,14 @@ public final class TransactionBuilder implements Transaction {
   }
 
   private CompletableFuture<TransactionResult> submitWithResult() {
-    Operation.Transaction operation = createOperation();
+    Operation.Transaction operation =
+        createOperation().allowCrossPartition(writes.getPartitionCount());
     return lockRequest == null
         ? writes.submitTransaction(
-            operation, byteCount, result -> Results.toTransactionResult(operation, result, null))
+            operation,
+            byteCount,
+            result ->
+                Results.toTransactionResult(operation, result, writes.getPartitionCount(), null))
         : writes.submitAcquiringTransaction(operation, byteCount, lockRequest);
   }
 
@@ -193,7 +197,18 @@ public final class TransactionBuilder implements Transaction {
           "the transaction gets %d keys, which only commitWithResult returns"
               .formatted(readKeys.size()));
     }
-    return writes.submitTransaction(createOperation(), byteCount, Results::toVersion);
+    Operation.Transaction operation = createOperation();
+    try {
+      return writes.submitTransaction(operation, byteCount, Results::toVersion);
+    } catch (IllegalArgumentException exception) {
+      if (operation.allowCrossPartition(writes.getPartitionCount()).crossPartition()) {
+        throw new IllegalArgumentException(
+            "the keys are in several partitions, and so get no common version; call"
+                + " commitWithResult, or use one {hash tag} for all of them",
+            exception);
+      }
+      throw exception;
+    }
   }
 
   Operation.Transaction createOperation() {

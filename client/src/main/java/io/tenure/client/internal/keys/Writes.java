@@ -39,6 +39,10 @@ public final class Writes {
     this.releasingCalls = releasingCalls;
   }
 
+  int getPartitionCount() {
+    return invoker.getPartitionCount();
+  }
+
   public CompletableFuture<Long> submitPut(
       String key, byte[] value, PutOptions options, Invoker.Caller caller) {
     Mutation.Put put = Operations.createPut(key, value, options);

@@ -168,7 +168,9 @@ public final class Call {
     this.ordered =
         write
             && !(operation instanceof Operation.Renewal)
-            && !(operation instanceof Operation.ClaimNext);
+            && !(operation instanceof Operation.ClaimNext)
+            && !(operation instanceof Operation.Transaction transaction
+                && transaction.crossPartition());
     this.priority = priority;
     this.timeoutNanos = timeoutNanos;
     this.listener = listener;

@@ -11,12 +11,14 @@ import io.tenure.core.state.requests.RequestTable;
 import io.tenure.core.state.rows.LoadQueue;
 import io.tenure.core.state.rows.Row;
 import io.tenure.core.state.rows.RowTable;
+import io.tenure.core.state.transactions.TransactionTable;
 import io.tenure.core.store.DataDamagedException;
 import io.tenure.protocol.log.Effect;
 import io.tenure.protocol.log.EffectReader;
 import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.log.LogRecord;
 import io.tenure.protocol.log.RecordBody;
+import io.tenure.protocol.log.TransactionEntry;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.StateStore;
 import io.tenure.runtime.Worker;
@@ -39,6 +41,7 @@ public final class CommittedState {
   public final PartitionHeader header = new PartitionHeader();
   public final LeaseTable leases;
   public final RequestTable requests;
+  public final TransactionTable transactions;
   public final RowTable rows;
 
   /** Only a primary queues tasks, but a load can outlast the period of serving that started it. */
@@ -70,6 +73,7 @@ public final class CommittedState {
             resources.cache.hashSeed,
             resources.replicaAccount,
             resources.loop);
+    this.transactions = new TransactionTable(resources.replicaAccount);
     this.rows = new RowTable(keyspace, resources.cache, resources.store);
     rows.setServing(false);
     this.loads = new LoadQueue(rows, resources.loader, damage -> damageListener.accept(damage));
@@ -180,6 +184,7 @@ public final class CommittedState {
     batch.putRow(keyspace.getHeaderKey(), encodeHeaderRow());
     leases.drainChanges(keyspace, header.agesIndex, batch);
     requests.drainChanges(keyspace, batch);
+    transactions.drainChanges(keyspace, batch);
     firstDirtyDeadlineMicros = Long.MAX_VALUE;
     boolean cold = !leases.isServing();
     batch.addChange(target -> target.setCold(cold));
@@ -202,9 +207,10 @@ public final class CommittedState {
     storedSweptMicros = header.sweptMicros;
   }
 
-  /** Restores the next row, in key order, of the sections before {@link Keyspace#DEADLINES}. */
+  /** Restores the next row, in key order, of a section that {@link Keyspace#isInMemory}. */
   public void restoreRow(byte[] storeKey, ByteReader value) {
     switch (storeKey[Keyspace.SECTION_OFFSET]) {
+      case Keyspace.TRANSACTIONS -> transactions.restoreRow(storeKey, value);
       case Keyspace.REQUESTS -> requests.restoreSegment(storeKey, value);
       case Keyspace.CLAIMS ->
           leases.applyEffect(
@@ -228,6 +234,7 @@ public final class CommittedState {
     resources.writer.discardState(this);
     leases.removeAllLeases();
     requests.discardSessions();
+    transactions.discardEntries();
   }
 
   private void advancePosition(long primaryEpoch, long index, long timeMicros) {
@@ -238,6 +245,10 @@ public final class CommittedState {
   }
 
   private long applyBody(ByteReader body, long index, MemoryAccount account) {
+    TransactionEntry entry = TransactionEntry.readEntry(body);
+    if (entry != null) {
+      transactions.applyEntry(index, entry);
+    }
     switch (RecordBody.Cause.decode(body)) {
       case RecordBody.Call call -> requests.addCall(call, account);
       case RecordBody.Expiry expiry ->

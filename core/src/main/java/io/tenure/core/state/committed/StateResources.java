@@ -5,6 +5,7 @@ import io.tenure.core.NodeContext;
 import io.tenure.core.admission.MemoryAccount;
 import io.tenure.core.admission.WorkClass;
 import io.tenure.core.state.GrantChecker;
+import io.tenure.core.state.StepSender;
 import io.tenure.core.state.requests.RefusalTable;
 import io.tenure.core.state.requests.UnrecordedResults;
 import io.tenure.core.state.rows.RowCache;
@@ -54,6 +55,12 @@ public final class StateResources {
   /** Null until the node has registered, before which no replica serves. */
   public @Nullable GrantChecker grantChecker;
 
+  /** Null until the node has registered. */
+  public @Nullable StepSender stepSender;
+
+  /** The number of this process's last attempt of a transaction across partitions (T1). */
+  public long lastAttemptNumber;
+
   public StateResources(NodeContext context, StateStore store) {
     this.store = store;
     loop = context.loop();
@@ -76,5 +83,9 @@ public final class StateResources {
 
   public GrantChecker getGrantChecker() {
     return Objects.requireNonNull(grantChecker, "the node has no grant checker");
+  }
+
+  public StepSender getStepSender() {
+    return Objects.requireNonNull(stepSender, "the node has no sender of transaction steps");
   }
 }

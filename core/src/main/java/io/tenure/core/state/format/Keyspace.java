@@ -30,13 +30,19 @@ public record Keyspace(int partition, byte number) {
   public static final int REQUESTS = 3;
   public static final int DEADLINES = 4;
   public static final int KEYS = 5;
-  public static final int SECTION_COUNT = 6;
+  public static final int TRANSACTIONS = 6;
+  public static final int SECTION_COUNT = 7;
 
   public static final int SECTION_OFFSET = 4;
   public static final int SUFFIX_OFFSET = 5;
 
   public static int decodePartition(byte[] storeKey) {
     return ByteBuffer.wrap(storeKey).getChar(1);
+  }
+
+  /** Returns whether a replica keeps all rows of {@code section} in memory. */
+  public static boolean isInMemory(int section) {
+    return section < DEADLINES || section == TRANSACTIONS;
   }
 
   /** Returns whether {@code storeKey} is in the section {@link #KEYS} of a keyspace. */

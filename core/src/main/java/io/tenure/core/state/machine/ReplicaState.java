@@ -124,6 +124,11 @@ final class ReplicaState implements PartitionState {
   }
 
   @Override
+  public void awaitIntents(Consumer<Boolean> callback) {
+    Objects.requireNonNull(primary, "the replica is not serving").awaitIntents(callback);
+  }
+
+  @Override
   public List<ClientCall> stopServing() {
     PrimaryState stopped = primary;
     primary = null;

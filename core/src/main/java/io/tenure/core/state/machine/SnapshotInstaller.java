@@ -44,8 +44,14 @@ final class SnapshotInstaller implements PartitionState.SnapshotSink {
       staged.restoreHeader(reader);
     }
     ByteReader rows = new ByteReader(chunk, reader.getOffset(), reader.getRemaining());
-    while (reader.getRemaining() > 0 && chunk[reader.getOffset()] < Keyspace.DEADLINES) {
-      staged.restoreRow(readStoreKey(reader), new ByteReader(reader.readBytes()));
+    while (reader.getRemaining() > 0) {
+      if (Keyspace.isInMemory(chunk[reader.getOffset()])) {
+        staged.restoreRow(readStoreKey(reader), new ByteReader(reader.readBytes()));
+      } else {
+        reader.skip(1);
+        reader.skip(reader.readVarInt());
+        reader.skip(reader.readVarInt());
+      }
     }
     writer.submitChange(batch -> writeRows(rows, batch), onWritten);
   }

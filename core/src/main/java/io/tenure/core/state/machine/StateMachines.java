@@ -4,6 +4,7 @@ import io.tenure.core.NodeContext;
 import io.tenure.core.state.GrantChecker;
 import io.tenure.core.state.PartitionState;
 import io.tenure.core.state.StateService;
+import io.tenure.core.state.StepSender;
 import io.tenure.core.state.committed.CommittedState;
 import io.tenure.core.state.committed.StateResources;
 import io.tenure.core.state.format.ChecksummedStateStore;
@@ -97,6 +98,11 @@ public final class StateMachines implements StateService {
   }
 
   @Override
+  public void setStepSender(StepSender sender) {
+    resources.stepSender = sender;
+  }
+
+  @Override
   public void startCheckpoint(Runnable onDurable) {
     resources.writer.startCheckpoint(onDurable);
   }
@@ -182,13 +188,17 @@ public final class StateMachines implements StateService {
       throws IOException {
     CommittedState state = new CommittedState(resources, keyspace);
     state.restoreHeader(header);
-    view.scanRows(
-        keyspace.getSectionStart(0),
-        keyspace.getSectionStart(Keyspace.DEADLINES),
+    StateStore.RowVisitor restorer =
         (key, value) -> {
           state.restoreRow(key, new ByteReader(value));
           return true;
-        });
+        };
+    view.scanRows(
+        keyspace.getSectionStart(0), keyspace.getSectionStart(Keyspace.DEADLINES), restorer);
+    view.scanRows(
+        keyspace.getSectionStart(Keyspace.TRANSACTIONS),
+        keyspace.getSectionStart(Keyspace.SECTION_COUNT),
+        restorer);
     state.finishRestore();
     replicas.put(keyspace.partition(), new ReplicaState(resources, state));
     recoveredPartitions.add(keyspace.partition());

@@ -4,6 +4,7 @@ import io.tenure.core.state.format.Key;
 import io.tenure.protocol.request.Condition;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
+import io.tenure.protocol.request.TransactionStep;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -71,6 +72,7 @@ public record KeyAccess(List<Key> readKeys, List<Key> otherNames, int valueCount
           Operation.CheckToken _,
           Operation.ShowLock _,
           Operation.ShowTraffic _,
+          TransactionStep _,
           Operation.ListLocks _ ->
           false;
     };
@@ -103,6 +105,7 @@ public record KeyAccess(List<Key> readKeys, List<Key> otherNames, int valueCount
           Operation.CheckToken _,
           Operation.ShowLock _,
           Operation.ShowTraffic _,
+          TransactionStep _,
           Operation.ListLocks _ -> {}
     }
   }

@@ -79,10 +79,7 @@ final class ClaimEvaluator {
       claimKey(call, key);
       return true;
     }
-    int suffixLength = key.bytes.length - claim.prefix().length;
-    byte[] target = Arrays.copyOf(deadLetter.prefix(), deadLetter.prefix().length + suffixLength);
-    System.arraycopy(
-        key.bytes, claim.prefix().length, target, deadLetter.prefix().length, suffixLength);
+    byte[] target = createTarget(claim, deadLetter, key);
     if (target.length > Limits.MAX_KEY_BYTES) {
       admission.finishWithoutEffects(
           call,
@@ -94,6 +91,24 @@ final class ClaimEvaluator {
     }
     jobs.moveJob(key, target, call.getPrincipal());
     return false;
+  }
+
+  /** Returns the intents that may change the job {@code key}, or that its move would violate. */
+  List<IntentLocks.Lock> findIntents(ClientCall call, Key key) {
+    Operation.ClaimNext claim = (Operation.ClaimNext) call.getRequest().operation();
+    Operation.ClaimNext.DeadLetter deadLetter = claim.deadLetter();
+    return deadLetter == null
+        ? state.intents.findChangingIntents(key)
+        : state.intents.findIntents(List.of(key, new Key(createTarget(claim, deadLetter, key))));
+  }
+
+  private static byte[] createTarget(
+      Operation.ClaimNext claim, Operation.ClaimNext.DeadLetter deadLetter, Key key) {
+    int suffixLength = key.bytes.length - claim.prefix().length;
+    byte[] target = Arrays.copyOf(deadLetter.prefix(), deadLetter.prefix().length + suffixLength);
+    System.arraycopy(
+        key.bytes, claim.prefix().length, target, deadLetter.prefix().length, suffixLength);
+    return target;
   }
 
   void deleteOrphans(List<Key> jobRowKeys) {

@@ -10,6 +10,7 @@ import io.tenure.core.state.rows.KeyAccess;
 import io.tenure.core.state.rows.LoadQueue;
 import io.tenure.core.state.rows.Row;
 import io.tenure.protocol.Limits;
+import io.tenure.protocol.request.Result;
 import io.tenure.runtime.ScheduledTask;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -219,6 +220,11 @@ final class ClaimQueue {
         return;
       } else if (!candidates.isEmpty()) {
         Key key = candidates.first();
+        List<IntentLocks.Lock> intents = findIntents(key);
+        if (!intents.isEmpty()) {
+          state.intents.awaitIntents(intents, this::resumeTurn);
+          return;
+        }
         KeyAccess access = JobStates.createAccess(key);
         if (!loads.isReady(access)) {
           loads.addTask(
@@ -242,8 +248,25 @@ final class ClaimQueue {
     busy = false;
   }
 
+  /** Returns the intents for which the first call must wait before it takes {@code key} (T6). */
+  private List<IntentLocks.Lock> findIntents(Key key) {
+    return calls.isEmpty() || state.intents.isEmpty()
+        ? List.of()
+        : evaluator.findIntents(calls.sequencedKeySet().getFirst(), key);
+  }
+
+  private void resumeTurn(@Nullable Result refusal) {
+    if (refusal != null) {
+      List.copyOf(calls.keySet()).forEach(call -> removeCall(call).sendResult(refusal));
+    }
+    runTurn();
+  }
+
   /** Gives the loaded {@code key} to the first call, if it is still the first claimable one. */
   private void matchKey(Key key) {
+    if (!findIntents(key).isEmpty()) {
+      return; // The turn waits for them.
+    }
     if (!evaluator.isClaimable(key)) {
       removeKey(key);
     } else if (!calls.isEmpty() && key.equals(candidates.ceiling(prefix))) {

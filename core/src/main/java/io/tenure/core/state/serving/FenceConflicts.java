@@ -9,6 +9,7 @@ import io.tenure.protocol.request.Condition;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Request;
+import io.tenure.protocol.request.TransactionStep;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -97,6 +98,7 @@ final class FenceConflicts {
           Operation.CheckToken _,
           Operation.ShowLock _,
           Operation.ShowTraffic _,
+          TransactionStep _,
           Operation.ListLocks _ ->
           false;
     };

@@ -122,7 +122,7 @@ final class FenceQueue {
     }
   }
 
-  private static boolean setsTtl(Operation operation) {
+  static boolean setsTtl(Operation operation) {
     if (operation instanceof Operation.Transaction transaction) {
       for (int i = 0; i < transaction.mutations().size(); i++) {
         if (setsTtl(transaction.mutations().get(i))) {

@@ -122,7 +122,10 @@ final class KeyScanner {
             return;
           }
           page.readIndex = committed.header.appliedIndex;
-          page.appliedTimeMicros = committed.header.appliedTimeMicros;
+          // A key whose expiry waits for an intent has not ended for good.
+          page.appliedTimeMicros =
+              Math.min(
+                  committed.header.appliedTimeMicros, state.intents.getFirstDeadlineMicros() - 1);
           page.changedDueLeaseIds = state.leases.findChangedDueLeaseIds(scanCall.arrivalMicros);
           page.mayHaveDueLease =
               state.leases.getFirstDeadlineMicros() <= scanCall.arrivalMicros

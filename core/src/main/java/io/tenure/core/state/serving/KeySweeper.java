@@ -94,13 +94,13 @@ final class KeySweeper {
 
   /**
    * Appends one record that expires those of the loaded {@code keys} that were due at the last
-   * clock reading.
+   * clock reading. The expiry of a key that an intent has observed waits (T6).
    */
   void expireDueKeys(List<Key> keys) {
     Set<Key> dueKeys = null;
     for (Key key : keys) {
       Row row = state.getLatestRow(key);
-      if (row.isTtlExpired(state.getTtlTimeMicros(row))) {
+      if (row.isTtlExpired(state.getTtlTimeMicros(row)) && !state.intents.delaysExpiry(key)) {
         dueKeys = dueKeys == null ? new LinkedHashSet<>() : dueKeys;
         dueKeys.add(key);
       }
@@ -232,7 +232,7 @@ final class KeySweeper {
     long timeMicros = state.readClock();
     long sweptMicros =
         Math.min(
-            getCursorMicros(),
+            Math.min(getCursorMicros(), state.intents.getFirstDeadlineMicros()),
             state.getLastIndex() == header.appliedIndex ? timeMicros : header.appliedTimeMicros);
     if (provenTime == null && sweptMicros - reportedSweptMicros >= CLEANUP_INTERVAL_MICROS) {
       reportedSweptMicros = sweptMicros;

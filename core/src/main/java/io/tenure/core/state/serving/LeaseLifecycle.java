@@ -9,6 +9,7 @@ import io.tenure.protocol.log.EffectKind;
 import io.tenure.protocol.request.Condition;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
+import io.tenure.protocol.request.TransactionStep;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -84,6 +85,7 @@ final class LeaseLifecycle {
           Operation.Scan _,
           Operation.ListLocks _,
           Operation.ShowTraffic _,
+          TransactionStep _,
           Operation.GrantLease _,
           Operation.ClaimNext _,
           Mutation.Increment _,

@@ -17,13 +17,15 @@ import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.OperationValidator;
 import io.tenure.protocol.request.Result;
+import io.tenure.protocol.request.TransactionStep;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Routes a serving primary's calls: validation, the fence queue, loading of rows, admission, expiry
- * of what is due, evaluation, then a record or a reply.
+ * Routes a serving primary's calls: validation, the wait for intents, the fence queue, loading of
+ * rows, admission, expiry of what is due, evaluation, then a record or a reply.
  */
 public final class PrimaryState {
   private final PrimaryLog log;
@@ -48,8 +50,13 @@ public final class PrimaryState {
   private final SessionSweeper sessionSweeper;
   private final KeyScanner scanner;
   private final ClaimQueues claimQueues;
+  private final StateResources resources;
+
+  /** Null until this partition takes part in a transaction across partitions. */
+  private @Nullable Transactions transactions;
 
   public PrimaryState(StateResources resources, CommittedState committed, PrimaryLog log) {
+    this.resources = resources;
     this.log = log;
     partition = committed.keyspace.partition();
     loads = committed.loads;
@@ -87,6 +94,9 @@ public final class PrimaryState {
     lifecycle.setWaiterPresence(polls::isWaiterPresent);
     unclaimedGrants.startWatching();
     queueAdvancer.startAdvancing();
+    if (!committed.transactions.isEmpty()) {
+      getTransactions();
+    }
   }
 
   public void handleCall(ClientCall call) {
@@ -98,6 +108,42 @@ public final class PrimaryState {
           new Result.Failure(ErrorCode.INVALID_ARGUMENT, String.valueOf(e.getMessage())));
       return;
     }
+    if (operation instanceof TransactionStep
+        || (operation instanceof Operation.Transaction transaction
+            && transaction.crossPartition())) {
+      getTransactions().handleCall(call);
+    } else if (state.intents.isEmpty() || !getTransactions().offerCall(call)) {
+      startCall(call);
+    }
+  }
+
+  /** See {@link io.tenure.core.state.PartitionState#awaitIntents}. */
+  public void awaitIntents(Consumer<Boolean> callback) {
+    if (transactions == null) {
+      callback.accept(true);
+    } else {
+      transactions.awaitIntents(callback);
+    }
+  }
+
+  private Transactions getTransactions() {
+    if (transactions == null) {
+      transactions =
+          new Transactions(
+              resources,
+              state,
+              log,
+              admission,
+              responder,
+              new PartEvaluator(state, lifecycle, sweeper, evaluator, resources.sha256),
+              this::startCall);
+    }
+    return transactions;
+  }
+
+  /** Continues with a call that waits for no intent. */
+  private void startCall(ClientCall call) {
+    Operation operation = call.getRequest().operation();
     if (fenceQueue.offerCall(call)) {
       return;
     }
@@ -164,6 +210,9 @@ public final class PrimaryState {
     fenceQueue.drainCalls(unansweredCalls);
     polls.drainCalls(unansweredCalls);
     claimQueues.drainCalls(unansweredCalls);
+    if (transactions != null) {
+      transactions.stopServing(unansweredCalls);
+    }
     return unansweredCalls;
   }
 
@@ -177,7 +226,11 @@ public final class PrimaryState {
     }
   }
 
-  private void evaluateCall(ClientCall call, List<Key> readKeys, @Nullable Result fenceRefusal) {
+  private void evaluateCall(ClientCall started, List<Key> readKeys, @Nullable Result fenceRefusal) {
+    ClientCall call = transactions == null ? started : transactions.takeTurn(started, readKeys);
+    if (call == null) {
+      return;
+    }
     switch (call.getRequest().operation()) {
       case Operation.Transaction transaction when !transaction.isWrite() ->
           evaluateRead(call, transaction, readKeys, fenceRefusal);
@@ -198,6 +251,8 @@ public final class PrimaryState {
               call, readKeys.getFirst(), state.committed.rows.getCommittedRow(readKeys.getFirst()));
       case Operation.ShowTraffic _ ->
           throw new IllegalStateException("ShowTraffic belongs to no partition");
+      case TransactionStep step ->
+          throw new IllegalStateException(step + " is evaluated by its part");
       case Operation.ClaimNext claim -> claimQueues.addCall(call, claim);
       case Operation.Scan scan -> scanner.startScan(call, scan);
       case Operation.ListLocks list -> leaseReader.answerListing(call, list, state.readClock());
@@ -260,6 +315,9 @@ public final class PrimaryState {
 
   private void onEffect(Effect effect) {
     claimQueues.onEffect(effect);
+    if (transactions != null && effect instanceof Effect.KeyRemoval) {
+      transactions.onKeyRemoved();
+    }
     if (effect instanceof Effect.LockChange change) {
       polls.onLockChanged(change);
       queueAdvancer.checkQueue(change.key());

@@ -15,6 +15,7 @@ import io.tenure.protocol.log.Effect;
 import io.tenure.protocol.log.EffectReader;
 import io.tenure.protocol.log.LogRecord;
 import io.tenure.protocol.log.RecordBody;
+import io.tenure.protocol.log.TransactionEntry;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Request;
 import io.tenure.protocol.request.Result;
@@ -82,6 +83,7 @@ final class SpeculativeState {
   final LeaseTable leases;
 
   final CommittedState committed;
+  final IntentLocks intents;
   private final PrimaryLog log;
   private final ArrayDeque<PendingRecord> pendingRecords = new ArrayDeque<>(0);
 
@@ -103,6 +105,7 @@ final class SpeculativeState {
   private boolean discarded;
   private final List<Effect> effects = new ArrayList<>();
   private Consumer<Effect> effectListener = _ -> {};
+  private @Nullable TransactionEntry transactionEntry;
   private long timeMicros;
   private List<ProvenTime> provenTimes = List.of();
   private long lastLeaseChangeIndex;
@@ -126,6 +129,7 @@ final class SpeculativeState {
     this.committed = committed;
     this.log = log;
     this.leases = committed.leases;
+    this.intents = new IntentLocks(loop);
   }
 
   /**
@@ -303,6 +307,11 @@ final class SpeculativeState {
     leases.applyEffect(effect, getNextIndex(), account);
   }
 
+  /** Adds {@code entry} to the record being built. */
+  void setTransactionEntry(TransactionEntry entry) {
+    transactionEntry = entry;
+  }
+
   /** Returns the put or removal of {@code key} in the record being built. */
   @Nullable Effect findKeyEffect(Key key) {
     return effects.stream()
@@ -449,6 +458,10 @@ final class SpeculativeState {
 
   private LogRecord appendRecord(RecordBody.Cause cause, String principal) {
     ByteWriter writer = log.beginRecord(timeMicros, principal);
+    if (transactionEntry != null) {
+      transactionEntry.encodeBlock(writer);
+      transactionEntry = null;
+    }
     cause.encode(writer);
     int sizeBeforeEffects = writer.getSize();
     for (Effect effect : effects) {

@@ -15,6 +15,7 @@ import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Request;
 import io.tenure.protocol.request.Result;
+import io.tenure.protocol.request.TransactionStep;
 import io.tenure.protocol.request.WriteOrder;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -300,6 +301,7 @@ final class WriteAdmission {
           Operation.CheckToken _,
           Operation.ShowLock _,
           Operation.ShowTraffic _,
+          TransactionStep _,
           Operation.ListLocks _ ->
           throw new IllegalStateException(part + " is not a part of a write");
     };
@@ -324,6 +326,7 @@ final class WriteAdmission {
           Operation.CheckToken _,
           Operation.ShowLock _,
           Operation.ShowTraffic _,
+          TransactionStep _,
           Operation.ListLocks _ ->
           false;
     };

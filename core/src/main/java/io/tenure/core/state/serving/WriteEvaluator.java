@@ -17,6 +17,7 @@ import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.ReleaseSecret;
 import io.tenure.protocol.request.Result;
 import io.tenure.protocol.request.ScanRow;
+import io.tenure.protocol.request.TransactionStep;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.util.ArrayList;
@@ -88,6 +89,7 @@ final class WriteEvaluator {
           Operation.CheckToken _,
           Operation.ShowLock _,
           Operation.ShowTraffic _,
+          TransactionStep _,
           Operation.ListLocks _ ->
           throw new IllegalStateException(operation + " is not a write");
     };

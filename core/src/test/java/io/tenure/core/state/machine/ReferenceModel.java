@@ -11,6 +11,7 @@ import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.ReleaseSecret;
 import io.tenure.protocol.request.Result;
+import io.tenure.protocol.request.TransactionStep;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -219,7 +220,11 @@ final class ReferenceModel {
       return EXPIRY_DUE;
     }
     return switch (operation) {
-      case Mutation.Delay _, Mutation.Increment _, Operation.ClaimNext _, Operation.ShowTraffic _ ->
+      case Mutation.Delay _,
+          Mutation.Increment _,
+          Operation.ClaimNext _,
+          TransactionStep _,
+          Operation.ShowTraffic _ ->
           throw new AssertionError("the model generates no such operation");
       case Operation.Get get -> readKey(toText(get.key()));
       case Operation.Scan scan ->
@@ -278,7 +283,11 @@ final class ReferenceModel {
    */
   private Stream<Long> listObservedLeases(Operation operation) {
     return switch (operation) {
-      case Mutation.Delay _, Mutation.Increment _, Operation.ClaimNext _, Operation.ShowTraffic _ ->
+      case Mutation.Delay _,
+          Mutation.Increment _,
+          Operation.ClaimNext _,
+          TransactionStep _,
+          Operation.ShowTraffic _ ->
           throw new AssertionError("the model generates no such operation");
       case Operation.Get _,
           Operation.Scan _,

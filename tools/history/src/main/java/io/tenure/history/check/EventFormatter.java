@@ -5,7 +5,9 @@ import io.tenure.history.HistoryEvent.FeedChange;
 import io.tenure.history.HistoryEvent.KeyCall;
 import io.tenure.history.HistoryEvent.LockCall;
 import io.tenure.history.HistoryEvent.Outcome;
+import java.util.List;
 import java.util.Locale;
+import java.util.stream.Collectors;
 
 /** Formats events as evidence, with times in seconds since {@code originNanos}. */
 record EventFormatter(long originNanos) {
@@ -50,6 +52,15 @@ record EventFormatter(long originNanos) {
               + formatField("token", change.token())
               + formatField("lease", change.leaseId())
               + formatValue(change.valueId());
+      case HistoryEvent.TransactionCall call ->
+          "%s..%s client %d: transaction%s%s -> %s"
+              .formatted(
+                  formatTime(call.startNanos()),
+                  formatTime(call.endNanos()),
+                  call.clientId(),
+                  formatStates("get", call.reads()),
+                  formatStates("write", call.writes()),
+                  formatName(call.outcome()));
       default -> event.toString();
     };
   }
@@ -58,6 +69,22 @@ record EventFormatter(long originNanos) {
       long startNanos, long endNanos, int clientId, Enum<?> type, String name) {
     return "%s..%s client %d: %s %s"
         .formatted(formatTime(startNanos), formatTime(endNanos), clientId, formatName(type), name);
+  }
+
+  private static String formatStates(
+      String action, List<HistoryEvent.TransactionCall.KeyState> states) {
+    return states.stream()
+        .map(
+            state ->
+                " [%s %s%s%s]"
+                    .formatted(
+                        action,
+                        state.key(),
+                        formatField("version", state.version()),
+                        state.valueId() == HistoryEvent.ABSENT
+                            ? " absent"
+                            : formatValue(state.valueId())))
+        .collect(Collectors.joining());
   }
 
   private String formatTime(long nanos) {

@@ -16,6 +16,7 @@ public final class HistoryChecks {
           new RefusalChecker(),
           new WriteOrderChecker(),
           new TransactionIsolationChecker(),
+          new SerializabilityChecker(),
           new JobAttemptChecker(),
           new ExclusionChecker(),
           new CapacityChecker(),

@@ -39,6 +39,7 @@ final class IndexedHistory {
   final List<HistoryEvent.ValueCondition> valueConditions = new ArrayList<>();
   final List<HistoryEvent.Increment> increments = new ArrayList<>();
   final List<HistoryEvent.JobClaim> jobClaims = new ArrayList<>();
+  final List<HistoryEvent.TransactionCall> transactionCalls = new ArrayList<>();
   private final List<PowerOutage> outages = new ArrayList<>();
   final List<HistoryEvent.NodeFreeze> freezes = new ArrayList<>();
   final List<HistoryEvent.PrimaryLag> primaryLags = new ArrayList<>();
@@ -193,6 +194,10 @@ final class IndexedHistory {
       case WritesEnded ended -> writesEndNanos = Math.max(writesEndNanos, ended.timeNanos());
       case HistoryEvent.ValueCondition condition -> valueConditions.add(condition);
       case HistoryEvent.Increment increment -> increments.add(increment);
+      case HistoryEvent.TransactionCall call -> {
+        originNanos = Math.min(originNanos, call.startNanos());
+        transactionCalls.add(call);
+      }
       case HistoryEvent.JobClaim claim -> jobClaims.add(claim);
       case PowerOutage outage -> outages.add(outage);
       case HistoryEvent.NodeFreeze freeze -> freezes.add(freeze);

@@ -10,6 +10,7 @@ import io.tenure.verification.simulator.SimulatedCluster;
 import io.tenure.verification.simulator.SimulatedManager;
 import io.tenure.verification.simulator.SimulatedNode;
 import io.tenure.verification.simulator.fault.FaultInjector;
+import io.tenure.verification.simulator.invariant.IntentsFollowDecisions;
 import io.tenure.verification.simulator.workload.Workload;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -71,6 +72,10 @@ final class LivenessPhase {
         TIMEOUT,
         () -> cluster.getManagers().stream().allMatch(SimulatedManager::isCurrent));
     awaitCondition("every call has ended", TIMEOUT, workload::hasStoppedWriting);
+    awaitCondition(
+        "every intent and decision has ended",
+        TIMEOUT,
+        () -> !IntentsFollowDecisions.hasOpenEntries(cluster));
     awaitCondition(
         "every lease and TTL has ended",
         TIMEOUT,

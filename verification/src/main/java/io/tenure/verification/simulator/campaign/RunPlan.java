@@ -42,7 +42,12 @@ record RunPlan(
     boolean freezesClients = choices.drawBoolean(0.35);
     boolean freezesServers = !freezesClients || cluster.nodeSettings.readLease.isZero();
     Set<Activity> activities = EnumSet.allOf(Activity.class);
-    activities.removeIf(_ -> choices.drawBoolean(0.65));
+    // An activity with draws of its own leaves the other choices of a seed as they were.
+    RandomChoices transactionChoices = new RandomChoices(new SplittableRandom(seed + 7).split());
+    activities.removeIf(
+        activity ->
+            (activity == Activity.CROSS_PARTITION_TRANSACTIONS ? transactionChoices : choices)
+                .drawBoolean(0.65));
     WorkloadSpec workload =
         new WorkloadSpec(
             /* clientCount= */ choices.drawInt(2, 4),

@@ -4,6 +4,7 @@ import io.tenure.protocol.log.LogRecord;
 import io.tenure.verification.simulator.ClusterObserver;
 import io.tenure.verification.simulator.SimulatedCluster;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A safety property. It is checked incrementally, at each observation that could violate it. */
@@ -26,6 +27,7 @@ public abstract class Invariant implements ClusterObserver {
         new CommittedRecordsAreNeverTruncated(cluster),
         new CommitsAreDurable(cluster),
         new RequestsTakeEffectOnce(cluster),
+        new IntentsFollowDecisions(cluster),
         new GrantsAreExclusive(cluster),
         new SharesFitCapacity(cluster),
         new LeasesExpireOnTime(cluster),
@@ -58,5 +60,17 @@ public abstract class Invariant implements ClusterObserver {
    */
   protected final boolean isFromEarlierGeneration(int partition, LogRecord record) {
     return record.getIndex() <= cluster.getConfig(partition).generationIndex();
+  }
+
+  /**
+   * Returns whether any partition has given up committed records, and so parts of transactions
+   * (T12).
+   */
+  protected final boolean hasLostHistory() {
+    return IntStream.range(0, cluster.getSpec().partitionCount)
+        .anyMatch(
+            partition ->
+                cluster.getCommittedLog(partition).hasLostRecords()
+                    || cluster.getConfig(partition).forciblyRecovered());
   }
 }

@@ -69,6 +69,7 @@ public final class WriteResultsMatchLog extends Invariant {
       // A dead letter repeats its job's value, once, which JobAttemptsAreCounted checks.
       if (effect instanceof Effect.Put put
           && !Keys.isInternal(put.key())
+          && !TransactionsAreSerializable.isCounter(CommittedModel.decodeKey(put))
           && !CommittedModel.decodeKey(put).startsWith(JobAttemptsAreCounted.POLICY.prefix())) {
         long valueId = getValueId(put.value());
         Long earlierIndex = indexesByValueId.put(valueId, record.getIndex());

@@ -23,5 +23,7 @@ public enum Activity {
   /** Client clocks whose rate changes by up to 10%. */
   CLOCK_SLEWS,
   /** Shared locks, permits and lock sets. */
-  SHARED_LOCKS
+  SHARED_LOCKS,
+  /** Transactions and reads across partitions. */
+  CROSS_PARTITION_TRANSACTIONS
 }

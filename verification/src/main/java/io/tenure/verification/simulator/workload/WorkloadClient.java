@@ -150,6 +150,11 @@ final class WorkloadClient {
       writers.add(new SharedLockActor(context, host));
       writers.add(new SharedLockActor(context, host));
     }
+    if (context.isEnabled(Activity.CROSS_PARTITION_TRANSACTIONS)) {
+      for (int i = 0; i < 3; i++) {
+        writers.add(new CrossPartitionActor(context, host));
+      }
+    }
     if (context.isEnabled(Activity.PIPELINES)) {
       writers.add(new PipelineActor(context, host));
     }

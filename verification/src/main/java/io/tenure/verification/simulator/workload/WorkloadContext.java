@@ -13,6 +13,7 @@ import io.tenure.verification.simulator.invariant.HoldsAreExclusive;
 import io.tenure.verification.simulator.invariant.JobAttemptsAreCounted;
 import io.tenure.verification.simulator.invariant.LockSetsAreWhole;
 import io.tenure.verification.simulator.invariant.ReadsAreFresh;
+import io.tenure.verification.simulator.invariant.TransactionsAreSerializable;
 import io.tenure.verification.simulator.invariant.TransactionsReadOneState;
 import io.tenure.verification.simulator.invariant.UpdatesAreNotLost;
 import io.tenure.verification.simulator.invariant.WriteResultsMatchLog;
@@ -37,6 +38,7 @@ final class WorkloadContext {
   final JobAttemptsAreCounted attempts;
   final CountersAreExact counters;
   final LockSetsAreWhole sets;
+  final TransactionsAreSerializable serialOrder;
   final MemoryHistory history = new MemoryHistory(HistoryHeader.COMPLETE);
   final HistoryRecorder recorder;
   final OutageRecorder outages;
@@ -79,6 +81,7 @@ final class WorkloadContext {
     attempts = cluster.getMonitor().addObserver(new JobAttemptsAreCounted(cluster));
     counters = cluster.getMonitor().addObserver(new CountersAreExact(cluster));
     sets = new LockSetsAreWhole(cluster, model);
+    serialOrder = cluster.getMonitor().addObserver(new TransactionsAreSerializable(cluster));
     shared =
         new KeyNamespace(cluster, choices, "shared/", 1, isEnabled(Activity.SHARED_LOCKS) ? 5 : 0);
     guarded = new KeyNamespace(cluster, choices, "guarded/", 1, 1);
@@ -92,7 +95,8 @@ final class WorkloadContext {
             history,
             key ->
                 !key.startsWith(IdempotentWriteActor.PREFIX)
-                    && !key.startsWith(ClaimsMatchLog.HASH_TAG));
+                    && !key.startsWith(ClaimsMatchLog.HASH_TAG)
+                    && !key.startsWith(TransactionsAreSerializable.PREFIX));
   }
 
   boolean isEnabled(Activity activity) {

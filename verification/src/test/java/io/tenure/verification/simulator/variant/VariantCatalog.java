@@ -20,6 +20,7 @@ final class VariantCatalog {
             HistoryVariants.listVariants(),
             HoldVariants.listVariants(),
             SharedLockVariants.listVariants(),
+            TransactionVariants.listVariants(),
             GatewayVariants.listVariants(),
             SingleCallVariants.listVariants(),
             JoinVariants.listVariants(),

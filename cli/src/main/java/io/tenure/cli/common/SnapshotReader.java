@@ -1,4 +1,4 @@
-package io.tenure.cli.backup;
+package io.tenure.cli.common;
 
 import io.tenure.client.Change;
 import io.tenure.client.FeedBatch;
@@ -13,10 +13,10 @@ import java.time.Duration;
 import java.util.List;
 
 /** Reads a snapshot of the feed to its end. */
-final class SnapshotReader {
+public final class SnapshotReader {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
 
-  interface BatchHandler {
+  public interface BatchHandler {
     void handleChanges(List<Change> changes) throws IOException;
   }
 
@@ -28,7 +28,7 @@ final class SnapshotReader {
    * @throws UnavailableException if there is no {@linkplain Backups#takeProgress progress} for
    *     {@code timeout}
    */
-  static FeedCursor readSnapshot(
+  public static FeedCursor readSnapshot(
       TenureClient client, FeedOptions options, Duration timeout, BatchHandler handler)
       throws IOException, InterruptedException {
     Backups.enableSlowStart(client);

@@ -1,0 +1,88 @@
+package io.tenure.core.state.serving;
+
+import io.tenure.core.state.StepSender;
+import io.tenure.protocol.request.Operation;
+import io.tenure.protocol.request.Result;
+import io.tenure.protocol.request.TransactionPart;
+import io.tenure.protocol.request.TransactionStep;
+import java.util.List;
+
+/**
+ * Reads the parts of a transaction twice, without a record (T9). If nothing has changed, all values
+ * were current at once between the two rounds.
+ */
+final class OptimisticRead {
+  private final StepSender sender;
+  private final IntentGate.TrackedCall call;
+  private final Operation.Transaction transaction;
+  private final List<TransactionPart> parts;
+  private final Runnable onChanged;
+  private final Result.Written[] firstResults;
+  private int awaitedCount;
+  private long valueBytes;
+  private boolean ended;
+
+  /** {@code onChanged} runs instead of an answer to {@code call} if the rounds differ. */
+  OptimisticRead(
+      StepSender sender,
+      IntentGate.TrackedCall call,
+      Operation.Transaction transaction,
+      List<TransactionPart> parts,
+      Runnable onChanged) {
+    this.sender = sender;
+    this.call = call;
+    this.transaction = transaction;
+    this.parts = parts;
+    this.onChanged = onChanged;
+    this.firstResults = new Result.Written[parts.size()];
+  }
+
+  void startRead() {
+    sendRound(/* first= */ true);
+  }
+
+  private void sendRound(boolean first) {
+    awaitedCount = parts.size();
+    for (int i = 0; i < parts.size(); i++) {
+      int partIndex = i;
+      sender.sendStep(
+          parts.get(i).partition(),
+          new TransactionStep.Read(first, parts.get(i).operation()),
+          result -> handleResult(first, partIndex, result));
+    }
+  }
+
+  private void handleResult(boolean first, int partIndex, Result result) {
+    if (ended || call.isAnswered()) {
+      return;
+    }
+    if (!(result instanceof Result.Written written)) {
+      // A failed condition of one partition is the outcome at that instant, whatever the others
+      // hold.
+      call.sendResult(parts.get(partIndex).translateRefusal(result));
+    } else if (first) {
+      firstResults[partIndex] = written;
+      valueBytes += TransactionCoordinator.countValueBytes(written);
+      Result refusal = TransactionCoordinator.reserveValues(call, written, valueBytes);
+      if (refusal != null) {
+        call.sendResult(refusal);
+      } else if (--awaitedCount == 0) {
+        sendRound(/* first= */ false);
+      }
+    } else if (hasChanged(firstResults[partIndex], written)) {
+      ended = true;
+      onChanged.run();
+    } else if (--awaitedCount == 0) {
+      call.sendResult(
+          TransactionPart.mergeResults(transaction, parts, List.of(firstResults), /* index= */ 0));
+    }
+  }
+
+  /** Version 0 in both rounds would hide a put and a delete between them. */
+  private static boolean hasChanged(Result.Written first, Result.Written second) {
+    List<Long> versions = second.counters().subList(1, second.counters().size());
+    long lastRemovalIndex = second.counters().getFirst();
+    return !versions.equals(first.counters().subList(1, first.counters().size()))
+        || (versions.contains(0L) && lastRemovalIndex > first.index());
+  }
+}
