@@ -56,7 +56,8 @@ record HostProcesses(ClusterFile file, ClusterFile.Host host, Path dataDirectory
         new LocalProcess(
             dataDirectory.resolve("manager"),
             file.getManagerAddress(host),
-            List.of("-XX:+UseSerialGC", "-Xmx" + MemoryPlan.MANAGER_HEAP_BYTES),
+            // As in the launcher: the optimizing compiler would take the CPU of a node's loop.
+            List.of("-XX:+UseSerialGC", "-Xmx" + MemoryPlan.MANAGER_HEAP_BYTES, "-XX:Tier4InvocationThreshold=200000", "-XX:Tier4MinInvocationThreshold=24000", "-XX:Tier4CompileThreshold=600000", "-XX:Tier4BackEdgeThreshold=1600000"),
             arguments));
   }
 
