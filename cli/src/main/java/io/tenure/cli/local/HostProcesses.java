@@ -57,7 +57,13 @@ record HostProcesses(ClusterFile file, ClusterFile.Host host, Path dataDirectory
             dataDirectory.resolve("manager"),
             file.getManagerAddress(host),
             // As in the launcher: the optimizing compiler would take the CPU of a node's loop.
-            List.of("-XX:+UseSerialGC", "-Xmx" + MemoryPlan.MANAGER_HEAP_BYTES, "-XX:Tier4InvocationThreshold=200000", "-XX:Tier4MinInvocationThreshold=24000", "-XX:Tier4CompileThreshold=600000", "-XX:Tier4BackEdgeThreshold=1600000"),
+            List.of(
+                "-XX:+UseSerialGC",
+                "-Xmx" + MemoryPlan.MANAGER_HEAP_BYTES,
+                "-XX:Tier4InvocationThreshold=200000",
+                "-XX:Tier4MinInvocationThreshold=24000",
+                "-XX:Tier4CompileThreshold=600000",
+                "-XX:Tier4BackEdgeThreshold=1600000"),
             arguments));
   }
 

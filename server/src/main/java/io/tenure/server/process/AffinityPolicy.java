@@ -99,6 +99,13 @@ final class AffinityPolicy {
     }
   }
 
+  /** Returns whether the threads' usage can matter with {@code cpus} as the allowed CPUs. */
+  boolean canConfine(BitSet cpus) {
+    return isConfining()
+        || cpus.cardinality() <= MAX_CPU_COUNT
+        || cpus.cardinality() > quotaCpuCount;
+  }
+
   boolean isConfining() {
     return isLoopPinned() || !usedCpus.equals(allowedCpus);
   }

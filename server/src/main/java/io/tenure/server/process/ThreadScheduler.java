@@ -8,6 +8,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +32,10 @@ public final class ThreadScheduler {
 
   private final AffinityPolicy policy;
   private Map<LinuxThread, LinuxThread.Times> timesByThread = Map.of();
+  private Map<LinuxThread, Rank> ranksByThread = Map.of();
   private long lastUpdateNanos = System.nanoTime();
+
+  private record Rank(@Nullable ThreadPriority priority, boolean confirmed) {}
 
   ThreadScheduler(LinuxThread referenceThread, int quotaCpuCount) {
     this.policy = new AffinityPolicy(new Random(), quotaCpuCount);
@@ -80,17 +84,15 @@ public final class ThreadScheduler {
     lastUpdateNanos += elapsedNanos;
 
     BitSet allowedCpus = referenceThread.getAffinity();
+    boolean needsUsage = policy.canConfine(allowedCpus);
+    rankThreads(threads);
     AffinityPolicy.Usage loopUsage = null;
     List<AffinityPolicy.Usage> otherUsages = new ArrayList<>();
-    for (LinuxThread thread : threads) {
-      String name = thread.readName();
+    for (LinuxThread thread : needsUsage ? threads : List.<LinuxThread>of()) {
+      ThreadPriority priority = Objects.requireNonNull(ranksByThread.get(thread)).priority;
       if (thread.equals(loop)) {
         loopUsage = measureUsage(thread, ThreadPriority.NORMAL, previousTimes, elapsedNanos);
-      } else if (!thread.equals(referenceThread) && !name.equals(VM_THREAD_NAME)) {
-        ThreadPriority priority = ThreadPriority.selectForThread(name);
-        if (priority != ThreadPriority.NORMAL) {
-          SchedulingAttributes.lowerPriority(thread, referenceThread, priority);
-        }
+      } else if (priority != null) {
         otherUsages.add(measureUsage(thread, priority, previousTimes, elapsedNanos));
       }
     }
@@ -108,6 +110,32 @@ public final class ThreadScheduler {
         loop.setAffinity(policy.getLoopCpus());
       }
     }
+  }
+
+  /** Reads the name of a new thread twice, because a thread names itself after its start. */
+  private void rankThreads(List<LinuxThread> threads) {
+    Map<LinuxThread, Rank> previousRanks = ranksByThread;
+    ranksByThread = new HashMap<>();
+    for (LinuxThread thread : threads) {
+      Rank rank = previousRanks.get(thread);
+      if (rank == null || !rank.confirmed) {
+        rank = new Rank(applyPriority(thread), /* confirmed= */ rank != null);
+      }
+      ranksByThread.put(thread, rank);
+    }
+  }
+
+  /** Returns null for a thread that is never changed. */
+  private @Nullable ThreadPriority applyPriority(LinuxThread thread) {
+    String name = thread.readName();
+    if (thread.equals(referenceThread) || name.equals(VM_THREAD_NAME)) {
+      return null;
+    }
+    ThreadPriority priority = ThreadPriority.selectForThread(name);
+    if (priority != ThreadPriority.NORMAL) {
+      SchedulingAttributes.lowerPriority(thread, referenceThread, priority);
+    }
+    return priority;
   }
 
   /** A thread that lacks a sample counts as idle. */
