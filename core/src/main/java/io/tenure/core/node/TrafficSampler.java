@@ -129,8 +129,8 @@ final class TrafficSampler {
         transaction.mutations().forEach(mutation -> visitNames(mutation, visitor));
         transaction.readKeys().forEach(key -> visitor.accept(Kind.KEY, key));
       }
-      case TransactionStep.Prepare prepare -> countNames(prepare.part(), weight);
-      case TransactionStep.Read read -> countNames(read.part(), weight);
+      case TransactionStep.Prepare prepare -> visitNames(prepare.part(), visitor);
+      case TransactionStep.Read read -> visitNames(read.part(), visitor);
       case Operation.GrantLease _,
           Operation.Renewal _,
           Operation.RevokeLease _,
