@@ -32,6 +32,10 @@ public final class GatewayProcess extends ServerProcess {
   /** How long clients have to move to another gateway. */
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(3);
 
+  /** One CPU is the loop's, which more threads than eight would saturate. */
+  private static final int MAX_SOCKET_THREADS =
+      Math.min(8, Runtime.getRuntime().availableProcessors() - 1);
+
   private final Address listenAddress;
   private final List<Address> endpoints;
   private final CompletableFuture<UUID> clusterId = new CompletableFuture<>();
@@ -89,6 +93,9 @@ public final class GatewayProcess extends ServerProcess {
     CompletableFuture<Gateway> started =
         loop.submit(
             () -> {
+              if (MAX_SOCKET_THREADS > 0) {
+                loop.enableSocketThreads(MAX_SOCKET_THREADS);
+              }
               Gateway gateway =
                   new Gateway(loop, network, endpoints, Runtime.getRuntime().maxMemory());
               var _ = gateway.start(listenAddress).thenAccept(id -> reportServing(gateway, id));

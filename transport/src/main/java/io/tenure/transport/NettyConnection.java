@@ -1,5 +1,6 @@
 package io.tenure.transport;
 
+import java.util.function.Consumer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -50,9 +51,10 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private static final VarHandle LENGTH_VIEW =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
-  private final NettyEventLoop loop;
-  private final SharedBuffers buffers;
-  private final Queue<NettyConnection> unflushedConnections;
+  // Only attachToLoop changes them.
+  private NettyEventLoop loop;
+  private SharedBuffers buffers;
+  private Queue<NettyConnection> unflushedConnections;
 
   /** Null once no further event may be delivered. */
   private @Nullable ConnectionHandler handler;
@@ -245,6 +247,55 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     } else {
       closeChannel();
     }
+  }
+
+  /**
+   * Gives up this loop, unless an operation is in progress on it. Nothing may use the connection
+   * until {@code callback} has run on the loop, and after a true result until {@link
+   * #attachToLoop}.
+   */
+  void detachFromLoop(Consumer<Boolean> callback) {
+    flushFrames();
+    if (channel == null || !canLeaveLoop(channel)) {
+      callback.accept(false);
+      return;
+    }
+    Channel leaving = channel;
+    moving = true;
+    leaving.config().setAutoRead(false);
+    leaving
+        .deregister()
+        .addListener(result -> loop.enqueueTask(() -> completeDetach(leaving, callback)));
+  }
+
+  private boolean canLeaveLoop(Channel leaving) {
+    return open
+        && partialFrame == null
+        && !awaitingDrain
+        && !writableEventDue
+        && leaving.pipeline().get(TlsHandshake.class) == null;
+  }
+
+  private void completeDetach(Channel leaving, Consumer<Boolean> callback) {
+    boolean detached = canLeaveLoop(leaving); // A last read may have followed the first check.
+    if (detached) {
+      unflushedConnections.removeIf(this::equals);
+    } else {
+      attachToLoop(loop, buffers, unflushedConnections);
+    }
+    callback.accept(detached);
+  }
+
+  /** Continues a detached connection. Call it on {@code newLoop}. */
+  void attachToLoop(
+      NettyEventLoop newLoop, SharedBuffers newBuffers, Queue<NettyConnection> newUnflushed) {
+    loop = newLoop;
+    buffers = newBuffers;
+    unflushedConnections = newUnflushed;
+    if (channel != null && channel.isOpen()) {
+      loop.registerMovedChannel(channel);
+    }
+    completeMove(null);
   }
 
   @Override

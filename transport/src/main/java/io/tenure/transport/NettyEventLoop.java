@@ -1,5 +1,6 @@
 package io.tenure.transport;
 
+import io.tenure.runtime.Connection;
 import io.netty.channel.Channel;
 import io.netty.channel.ManualIoEventLoop;
 import io.tenure.runtime.EventLoop;
@@ -72,6 +73,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private volatile @Nullable LoopThread thread;
 
   private volatile boolean stopped;
+  private @Nullable SocketThreads socketThreads;
   private boolean pacingEnabled;
   private boolean closing;
   private boolean timersPostponed;
@@ -167,6 +169,34 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   public void enablePacing() {
     checkInEventLoop();
     pacingEnabled = true;
+  }
+
+  /**
+   * Lets up to {@code maxThreadCount} threads serve the sockets of later accepted connections,
+   * while the loop is busy. Call it on the loop.
+   */
+  public void enableSocketThreads(int maxThreadCount) {
+    createSocketThreads(maxThreadCount).startSampling();
+  }
+
+  SocketThreads createSocketThreads(int maxThreadCount) {
+    checkInEventLoop();
+    socketThreads = new SocketThreads(this, maxThreadCount);
+    return socketThreads;
+  }
+
+  Connection wrapAcceptedConnection(NettyConnection connection) {
+    return socketThreads == null ? connection : socketThreads.wrapConnection(connection);
+  }
+
+  NettyNetwork getBaseNetwork() {
+    return network;
+  }
+
+  /** Adds a channel of another loop to the poller, before it returns. Call it on the loop. */
+  @SuppressWarnings("FutureReturnValueIgnored") // A failure closes the channel.
+  void registerMovedChannel(Channel channel) {
+    Objects.requireNonNull(thread).ioLoop.register(channel);
   }
 
   public boolean isInEventLoop() {
@@ -407,6 +437,9 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
       stopped = true;
       current.closePoller();
       offloadLoop.close();
+      if (socketThreads != null) {
+        socketThreads.close();
+      }
     } finally {
       if (!detached) {
         termination.complete(null);

@@ -143,6 +143,12 @@ final class NettyNetwork implements Network {
     };
   }
 
+  /** Takes over a detached connection. Without {@code budget}, it shares this network's. */
+  void attachConnection(NettyConnection connection, @Nullable PartialFrameBudget budget) {
+    connection.setPartialFrameBudget(budget == null ? partialFrames : budget);
+    connection.attachToLoop(loop, buffers, unflushedConnections);
+  }
+
   /** Writes the queued frames. */
   void flushConnections() {
     while (!unflushedConnections.isEmpty()) {
@@ -286,7 +292,8 @@ final class NettyNetwork implements Network {
       }
       attachChannel(channel, connection);
       loop.registerChannel(channel);
-      loop.runTask(() -> connection.setHandler(acceptor.apply(connection)));
+      Connection accepted = loop.wrapAcceptedConnection(connection);
+      loop.runTask(() -> accepted.setHandler(acceptor.apply(accepted)));
       if (!connection.hasHandler()) {
         connection.close();
       }

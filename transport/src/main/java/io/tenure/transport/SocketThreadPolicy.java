@@ -1,0 +1,46 @@
+package io.tenure.transport;
+
+/**
+ * Selects the number of {@link SocketThreads}. Each costs wake-ups, so one is added only near
+ * saturation, and removed once the others have long had room for its work.
+ */
+final class SocketThreadPolicy {
+  static final int SAMPLES_BEFORE_INCREASE = 2;
+  static final int SAMPLES_BEFORE_DECREASE = 20;
+  private static final double BUSY_CPUS = 0.75;
+  private static final double CALM_CPUS = 0.5;
+
+  private final int maxThreadCount;
+  private int threadCount;
+  private int busySampleCount;
+  private int calmSampleCount;
+
+  SocketThreadPolicy(int maxThreadCount) {
+    this.maxThreadCount = maxThreadCount;
+  }
+
+  /**
+   * Adds a sample, and returns the number of threads from now on.
+   *
+   * @param loopCpus the loop's CPU time per second since the last sample
+   * @param threadCpus the same for all socket threads together
+   */
+  int computeThreadCount(double loopCpus, double threadCpus) {
+    boolean busy = threadCount == 0 ? loopCpus > BUSY_CPUS : threadCpus > BUSY_CPUS * threadCount;
+    boolean calm =
+        threadCount <= 1
+            ? loopCpus + threadCpus < CALM_CPUS
+            : threadCpus < CALM_CPUS * (threadCount - 1);
+    busySampleCount = busy && threadCount < maxThreadCount ? busySampleCount + 1 : 0;
+    calmSampleCount = calm && threadCount > 0 ? calmSampleCount + 1 : 0;
+    if (busySampleCount == SAMPLES_BEFORE_INCREASE) {
+      busySampleCount = 0;
+      // Sockets are most of a saturated loop's work, so a single thread would be saturated too.
+      threadCount = Math.min(maxThreadCount, Math.max(2, threadCount + 1));
+    } else if (calmSampleCount == SAMPLES_BEFORE_DECREASE) {
+      calmSampleCount = 0;
+      threadCount--;
+    }
+    return threadCount;
+  }
+}
