@@ -173,7 +173,8 @@ public final class WorkerProbe {
           .pollAsync(Duration.ofSeconds(CHECK_TIMEOUT_SECONDS))
           .thenCompose(
               batch ->
-                  batch.orElseThrow().changes().stream().anyMatch(change -> change.index() == version)
+                  batch.orElseThrow().changes().stream()
+                          .anyMatch(change -> change.index() == version)
                       ? CompletableFuture.completedFuture(null)
                       : awaitVersion(version));
     }

@@ -1,8 +1,8 @@
 package io.tenure.transport;
 
-import io.tenure.runtime.Connection;
 import io.netty.channel.Channel;
 import io.netty.channel.ManualIoEventLoop;
+import io.tenure.runtime.Connection;
 import io.tenure.runtime.EventLoop;
 import io.tenure.runtime.Network;
 import io.tenure.runtime.ScheduledTask;

@@ -36,8 +36,7 @@ final class SocketThread {
     loop = NettyEventLoop.start(name, mainLoop::getNanos, mainLoop::reportException);
     loop.execute(loop::enablePacing);
     partialFrames =
-        new PartialFrameBudget(
-            PartialFrameBudget.DEFAULT_CAPACITY_BYTES / 2, loop::getNanos);
+        new PartialFrameBudget(PartialFrameBudget.DEFAULT_CAPACITY_BYTES / 2, loop::getNanos);
     output = new BatchPipe(mainLoop, loop, this::writeFrame, this::flushConnections, false);
     input = new BatchPipe(loop, mainLoop, MovableConnection::deliverFrame, () -> {}, true);
   }

@@ -7,8 +7,14 @@ package io.tenure.transport;
 final class SocketThreadPolicy {
   static final int SAMPLES_BEFORE_INCREASE = 2;
   static final int SAMPLES_BEFORE_DECREASE = 20;
-  private static final double BUSY_CPUS = 0.75;
-  private static final double CALM_CPUS = 0.5;
+
+  /** A loop serves several times the rate at which it is 70% busy, because its batches grow. */
+  private static final double BUSY_CPUS = 0.9;
+
+  private static final double CALM_CPUS = 0.6;
+
+  /** The loop alone needs at most two thirds of the time that it needs with a thread. */
+  private static final double CALM_TOTAL_CPUS = 1.1;
 
   private final int maxThreadCount;
   private int threadCount;
@@ -29,7 +35,7 @@ final class SocketThreadPolicy {
     boolean busy = threadCount == 0 ? loopCpus > BUSY_CPUS : threadCpus > BUSY_CPUS * threadCount;
     boolean calm =
         threadCount <= 1
-            ? loopCpus + threadCpus < CALM_CPUS
+            ? loopCpus + threadCpus < CALM_TOTAL_CPUS
             : threadCpus < CALM_CPUS * (threadCount - 1);
     busySampleCount = busy && threadCount < maxThreadCount ? busySampleCount + 1 : 0;
     calmSampleCount = calm && threadCount > 0 ? calmSampleCount + 1 : 0;
@@ -37,8 +43,7 @@ final class SocketThreadPolicy {
       busySampleCount = 0;
       // Sockets are most of a saturated loop's work, so a single thread would be saturated too.
       threadCount = Math.min(maxThreadCount, Math.max(2, threadCount + 1));
-    } else if (calmSampleCount == SAMPLES_BEFORE_DECREASE) {
-      calmSampleCount = 0;
+    } else if (calmSampleCount >= SAMPLES_BEFORE_DECREASE) {
       threadCount--;
     }
     return threadCount;

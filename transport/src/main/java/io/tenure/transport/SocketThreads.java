@@ -62,8 +62,10 @@ final class SocketThreads {
     return generation;
   }
 
-  /** Each connection moves with its next frame, so an idle one costs nothing. One that cannot move
-   * then tries again after the next call. */
+  /**
+   * Each connection moves with its next frame, so an idle one costs nothing. One that cannot move
+   * then tries again after the next call.
+   */
   void setActiveCount(int threadCount) {
     while (threads.size() < threadCount) {
       threads.add(new SocketThread(loop, "sockets-" + threads.size()));

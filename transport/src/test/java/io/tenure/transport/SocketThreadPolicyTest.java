@@ -9,7 +9,7 @@ class SocketThreadPolicyTest {
 
   @Test
   void usesNoThreadBelowSaturationOrForOneBusySample() {
-    assertThat(addSamples(100, 0.7, 0)).isZero();
+    assertThat(addSamples(100, 0.85, 0)).isZero();
     assertThat(addSamples(1, 1, 0)).isZero();
     assertThat(addSamples(1, 0.1, 0)).isZero();
     assertThat(addSamples(1, 1, 0)).isZero();
@@ -26,8 +26,8 @@ class SocketThreadPolicyTest {
   void removesThreadsOnlyWhileTheRestHaveRoom() {
     addSamples(100, 1, 3);
     assertThat(addSamples(100, 0.2, 0.7)).isEqualTo(2);
-    assertThat(addSamples(100, 0.2, 0.4)).isEqualTo(1);
-    assertThat(addSamples(SocketThreadPolicy.SAMPLES_BEFORE_DECREASE, 0.1, 0.2)).isZero();
+    assertThat(addSamples(100, 0.7, 0.5)).isEqualTo(1);
+    assertThat(addSamples(SocketThreadPolicy.SAMPLES_BEFORE_DECREASE, 0.45, 0.5)).isZero();
   }
 
   private int addSamples(int sampleCount, double loopCpus, double threadCpus) {

@@ -170,7 +170,9 @@ class SocketThreadsTest {
 
   private void writeFrame(int type, byte[] body) throws IOException {
     ByteBuffer frame = ByteBuffer.allocate(Integer.BYTES + 1 + body.length);
-    socket.getOutputStream().write(frame.putInt(1 + body.length).put((byte) type).put(body).array());
+    socket
+        .getOutputStream()
+        .write(frame.putInt(1 + body.length).put((byte) type).put(body).array());
   }
 
   private byte[] readBody() throws IOException {
