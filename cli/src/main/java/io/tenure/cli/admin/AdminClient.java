@@ -89,14 +89,12 @@ public final class AdminClient implements AutoCloseable {
     return map;
   }
 
-  /** Returns the leader's reply, or throws the {@link TenureException} for its error. */
-  public AdminReply sendRequest(AdminRequest.Builder request) throws InterruptedException {
+  private AdminReply attemptRequest(AdminRequest.Builder request) throws InterruptedException {
     AdminReply reply = exchangeMessages(request);
     if (reply.getError().getCode().equals(ErrorCode.UNAVAILABLE.name())
         && !alternativeNodes.isEmpty()) {
       // The request had no effect, and only this node may be cut off from the managers.
-      alternativeNodes.add(node);
-      node = alternativeNodes.remove();
+      switchNode();
       reply = exchangeMessages(request);
     }
     if (reply.hasError()) {
@@ -107,21 +105,36 @@ public final class AdminClient implements AutoCloseable {
   }
 
   /**
-   * Sends a query or a compare-and-set, and repeats it within the timeout while the leader is
-   * unavailable.
+   * Returns the leader's reply, or throws the {@link TenureException} for its error. Every request
+   * is idempotent or a compare-and-set, so it is repeated within the timeout while no leader
+   * answers. After an attempt that may have taken effect, any error is an unknown outcome.
    */
-  public AdminReply sendQuery(AdminRequest.Builder request) throws InterruptedException {
+  public AdminReply sendRequest(AdminRequest.Builder request) throws InterruptedException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    boolean mayHaveEffect = false;
     while (true) {
       try {
-        return sendRequest(request);
+        return attemptRequest(request);
       } catch (TenureException e) {
-        if (e.getCode() != TenureException.Code.UNAVAILABLE || System.nanoTime() > deadlineNanos) {
-          throw e;
+        boolean unknown = e.getCode() == TenureException.Code.OUTCOME_UNKNOWN;
+        if (!(unknown || e.getCode() == TenureException.Code.UNAVAILABLE)
+            || System.nanoTime() > deadlineNanos) {
+          throw mayHaveEffect && !unknown
+              ? Conversions.toException(
+                  ErrorCode.OUTCOME_UNKNOWN,
+                  "an attempt got no answer, and its repetition failed: " + e.getMessage())
+              : e;
         }
+        mayHaveEffect |= unknown;
       }
+      switchNode();
       Thread.sleep(RETRY_INTERVAL);
     }
+  }
+
+  private void switchNode() {
+    alternativeNodes.add(node);
+    node = alternativeNodes.remove();
   }
 
   /** Fetches the map and the leader's status, and probes the nodes that no leader has a link to. */
@@ -160,7 +173,7 @@ public final class AdminClient implements AutoCloseable {
 
   private @Nullable ManagerStatus fetchManagerStatus() throws InterruptedException {
     try {
-      return sendRequest(AdminRequest.newBuilder().setStatus(StatusRequest.getDefaultInstance()))
+      return attemptRequest(AdminRequest.newBuilder().setStatus(StatusRequest.getDefaultInstance()))
           .getStatus();
     } catch (TenureException e) {
       if (e.getCode() == TenureException.Code.UNAVAILABLE

@@ -81,7 +81,7 @@ public final class NodeDrainCommand extends AdminCommand {
     return assignedCount > 0
         ? assignedCount
         : client
-            .sendQuery(AdminRequest.newBuilder().setStatus(StatusRequest.getDefaultInstance()))
+            .sendRequest(AdminRequest.newBuilder().setStatus(StatusRequest.getDefaultInstance()))
             .getStatus()
             .getStoredReplicaCountsByNodeOrDefault(nodeName, 0);
   }

@@ -23,7 +23,7 @@ public final class NodeRemoveCommand extends AdminCommand {
   int runCommand(AdminClient client, PrintWriter out) throws InterruptedException {
     // The removed node exits before it could forward the reply.
     client.avoidNode(nodeName);
-    client.sendQuery(
+    client.sendRequest(
         AdminRequest.newBuilder()
             .setLifecycle(
                 LifecycleRequest.newBuilder()

@@ -47,7 +47,7 @@ final class PartitionDeclareHistoryLostCommand extends AdminCommand {
     for (int partition : selected) {
       long floorIndex =
           client
-              .sendQuery(AdminRequest.newBuilder().setDeclareHistoryLost(partition))
+              .sendRequest(AdminRequest.newBuilder().setDeclareHistoryLost(partition))
               .getHistoryFloor();
       out.println(
           arguments.isJson()
@@ -63,7 +63,7 @@ final class PartitionDeclareHistoryLostCommand extends AdminCommand {
   private static List<Integer> listIncompletePartitions(AdminClient client)
       throws InterruptedException {
     return client
-        .sendQuery(AdminRequest.newBuilder().setStatus(StatusRequest.getDefaultInstance()))
+        .sendRequest(AdminRequest.newBuilder().setStatus(StatusRequest.getDefaultInstance()))
         .getStatus()
         .getStorageFaultsByNodeMap()
         .values()

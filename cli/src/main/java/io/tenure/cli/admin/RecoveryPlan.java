@@ -55,7 +55,7 @@ record RecoveryPlan(List<Step> steps, int partitionCount) {
       throws InterruptedException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     while (true) {
-      AdminReply reply = client.sendQuery(request);
+      AdminReply reply = client.sendRequest(request);
       boolean checking =
           Stream.concat(
                   Stream.of(reply.getCandidates()),

@@ -17,7 +17,7 @@ import picocli.CommandLine.Command;
 public final class UpgradeFinalizeCommand extends AdminCommand {
   @Override
   int runCommand(AdminClient client, PrintWriter out) throws InterruptedException {
-    client.sendQuery(AdminRequest.newBuilder().setFinalizeUpgrade(ClusterMode.MAX_FEATURE_LEVEL));
+    client.sendRequest(AdminRequest.newBuilder().setFinalizeUpgrade(ClusterMode.MAX_FEATURE_LEVEL));
     int level = client.fetchMap().getMode().featureLevel();
     out.println(
         arguments.isJson()

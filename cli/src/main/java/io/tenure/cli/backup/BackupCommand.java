@@ -103,7 +103,7 @@ public final class BackupCommand implements Callable<Integer> {
   private void sendAuditEvent(ClusterConnector cluster) throws InterruptedException {
     cluster.callAdmin(
         admin ->
-            admin.sendQuery(
+            admin.sendRequest(
                 AdminRequest.newBuilder()
                     .setStartBackup(
                         BackupStart.newBuilder()

@@ -193,7 +193,7 @@ public final class RestoreCommand implements Callable<Integer> {
       cluster.callAdmin(
           admin -> {
             attemptCount.incrementAndGet();
-            return admin.sendQuery(request);
+            return admin.sendRequest(request);
           });
     } catch (TenureException exception) {
       // The repetition of a change that has taken effect is refused.

@@ -10,6 +10,10 @@ import io.tenure.cli.common.ExitCodes;
 import io.tenure.cli.local.ClusterLayout;
 import io.tenure.cli.local.LocalCluster;
 import io.tenure.cli.local.LocalProcess;
+import io.tenure.core.manager.proto.AdminReply;
+import io.tenure.core.manager.proto.AdminRequest;
+import io.tenure.core.manager.proto.LifecycleRequest;
+import io.tenure.core.manager.proto.NodeLifecycle;
 import io.tenure.storage.disk.FileOperations;
 import io.tenure.testing.CommandResult;
 import io.tenure.testing.Polling;
@@ -22,6 +26,9 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -87,6 +94,35 @@ final class AdminCommandsTest {
     assertOutput(
         "status", ExitCodes.UNAVAILABLE, "node-1 is unreachable; failover needs a manager");
     assertOutput("partition show key", ExitCodes.SUCCESS, "node-1 is unreachable");
+  }
+
+  /** The node gives up on each attempt after 2 s, on the first one with an unknown outcome. */
+  @Test
+  void waitsForPausedManagerWithinTimeout() throws Exception {
+    startCluster(4, 1);
+    try (AdminClient client =
+        AdminClient.connect(cluster.getEndpoints(), Duration.ofSeconds(30), null)) {
+      for (LocalProcess manager : cluster.getManagers()) {
+        manager.pause();
+      }
+      FutureTask<AdminReply> reply =
+          new FutureTask<>(
+              () ->
+                  client.sendRequest(
+                      AdminRequest.newBuilder()
+                          .setLifecycle(
+                              LifecycleRequest.newBuilder()
+                                  .setNodeName("node-0")
+                                  .setLifecycle(NodeLifecycle.DRAINING))));
+      Thread.startVirtualThread(reply);
+      assertThatThrownBy(() -> reply.get(5, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+      for (LocalProcess manager : cluster.getManagers()) {
+        manager.resume();
+      }
+
+      assertThat(reply.get().hasError()).isFalse();
+    }
+    awaitStatus("draining");
   }
 
   @Test
