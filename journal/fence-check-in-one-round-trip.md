@@ -62,3 +62,15 @@ The loops were 92 to 95% busy, and no run met the limits. In the first run the h
 | | After | 5.5 / 35 | 7.6 / 45 | 2.1 | 30.4 |
 
 In the two calm runs a remote fenced put took 1.38 times as long as a local one, instead of 1.68. What remains is one round trip between two busy loops.
+
+In the simulator, 100 nodes with 400 partitions and 11 peers each got 27 fenced puts per node and second, with random locks and keys. No check fell back to the confirmed read.
+
+| Period | Frames per check | Outbound query connections per node, at its end |
+| --- | --- | --- |
+| The first second | 9.9 | 28 |
+| The next 4 s | 7.8 | 78 |
+| From 10 to 13 s | 5.9 | 88 |
+| 32 s without load | | 18 |
+| The next 0.5 s | 10.0 | 21 |
+
+So a busy cluster of up to about 256 nodes is still fully connected, which is what makes its checks fast. The limit of 256 has not been reached in any run.
