@@ -118,6 +118,7 @@ class SharedLockTest extends ScriptedPartition {
     var _ = writer.releaseAsync();
     deliverMessages();
     promoteNode(nodeB);
+    awaitEpoch(nodeA, getConfig().epoch()); // Or it would still commit, and continue by itself.
     acknowledgements.remove();
     assertThat(awaitTokens(readers)).doesNotHaveDuplicates();
     assertThat(listTokens()).hasSize(200);
