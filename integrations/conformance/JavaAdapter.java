@@ -16,6 +16,7 @@ import io.tenure.client.FeedReader;
 import io.tenure.client.Hold;
 import io.tenure.client.KeyValue;
 import io.tenure.client.Lock;
+import io.tenure.client.LockGroup;
 import io.tenure.client.LockMode;
 import io.tenure.client.LockOptions;
 import io.tenure.client.LockSet;
@@ -35,6 +36,7 @@ final HexFormat hex = HexFormat.of();
 TenureClient client;
 Lock lock;
 LockSet lockSet;
+LockGroup group;
 Hold hold;
 ClaimedKey claimedJob;
 CountDownLatch lost;
@@ -173,6 +175,8 @@ Object runCommand(JsonNode command) throws Exception {
       trackHold(lockSet);
       return names.stream().collect(Collectors.toMap(name -> name, lockSet::fencingToken));
     }
+    case "create_group" -> group = client.createLockGroup(getDuration(command, "ttl", 10));
+    case "select_group" -> trackHold(group);
     case "put_under_set" -> {
       return client.transaction().fencedBy(lockSet).put(key, value).commit();
     }
@@ -262,8 +266,9 @@ void trackHold(Hold newHold) {
 }
 
 LockOptions createLockOptions(JsonNode command) {
-  LockOptions options =
+  LockOptions.Builder options =
       LockOptions.ttl(getDuration(command, "ttl", 10)).waitUpTo(getDuration(command, "wait", 0));
+  options = command.path("grouped").asBoolean() ? options.group(group) : options;
   if (command.has("permits")) {
     return options.mode(
         LockMode.ofPermits(command.path("permits").asInt(), command.path("weight").asInt(1)));

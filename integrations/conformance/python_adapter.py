@@ -22,6 +22,7 @@ class Adapter:
         version, cursor = command.get("version"), command.get("cursor")
         fence = self.lock if command.get("fenced") else None
         lock_options = {name: command[name] for name in ("ttl", "wait") if name in command}
+        lock_options |= {"group": self.group} if command.get("grouped") else {}
         bounds = {name: command[name] for name in ("min", "max") if name in command}
         mode = {name: command[name] for name in ("shared", "permits", "weight") if name in command}
         feed_options = {
@@ -75,6 +76,11 @@ class Adapter:
                 self.lost = threading.Event()
                 self.lock = self.client.acquire_all(command["keys"], on_lost=self.lost.set, **lock_options, **mode)
                 return self.lock.tokens
+            case "create_group":
+                self.group_lost = threading.Event()
+                self.group = self.client.create_lock_group(ttl=command["ttl"], on_lost=self.group_lost.set)
+            case "select_group":
+                self.lock, self.lost = self.group, self.group_lost
             case "put_under_set":
                 return self.client.begin_transaction().if_held(self.lock).put(key, value).commit().version
             case "claim":

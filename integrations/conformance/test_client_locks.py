@@ -160,3 +160,59 @@ def test_revocation_of_one_lock_ends_the_set(client, observer, prefix, names):
     assert observer._transport.call("DELETE", f"{lock_path}?token={tokens[names[5]]}") == {"revoked": True}
     assert client.call("wait_for_loss", wait=5)
     wait_until(lambda: list_held_locks(observer, prefix) == [], timeout=20)
+
+
+def acquire_in_group(client, names, ttl):
+    """Returns the tokens of a set and of single locks. The last lock is the adapter's hold."""
+    client.call("create_group", ttl=ttl)
+    tokens = client.call("acquire_all", keys=names[:4], grouped=True)
+    return tokens | {name: client.call("acquire", name, grouped=True) for name in names[4:]}
+
+
+def test_group_outlasts_released_member_and_releases_the_others(client, observer, prefix, names):
+    acquire_in_group(client, names, ttl=2)
+    client.call("release")
+    client.call("select_group")
+    assert not client.call("wait_for_loss", wait=2.5)
+    assert 0 < client.call("get_time_left") <= 2
+    assert list_held_locks(observer, prefix) == sorted(names[:-1])
+    client.call("release")
+    assert list_held_locks(observer, prefix) == []
+    assert not client.call("is_held")
+    assert not client.call("wait_for_loss", wait=0)
+    with expect_error("lease_not_found"):
+        client.call("acquire", names[0], grouped=True)
+
+
+def test_group_renews_with_one_call_for_each_partition(client, cluster, names):
+    acquire_in_group(client, names, ttl=4)
+    client.call("select_group")
+    assert not client.call("wait_for_loss", wait=2)
+    call_count = cluster.count_calls()
+    assert not client.call("wait_for_loss", wait=2)
+    assert 0 < cluster.count_calls() - call_count < len(names)
+
+
+def test_revocation_of_one_member_ends_the_group(client, observer, prefix, names):
+    tokens = acquire_in_group(client, names, ttl=2)
+    lock_path = build_path("locks", names[5])
+    assert observer._transport.call("DELETE", f"{lock_path}?token={tokens[names[5]]}") == {"revoked": True}
+    assert client.call("wait_for_loss", wait=5)
+    client.call("select_group")
+    assert client.call("wait_for_loss", wait=5)
+    assert not client.call("is_held")
+    wait_until(lambda: list_held_locks(observer, prefix) == [], timeout=20)
+
+
+def test_paused_group_is_lost_unless_it_is_empty(client, observer, key):
+    client.call("create_group", ttl=1)
+    observer.put(key + "job", b"")
+    for has_member in (False, True):
+        if has_member:
+            client.call("claim", key, grouped=True)
+        client.call("select_group")
+        client.process.send_signal(signal.SIGSTOP)
+        observer.acquire_lock(key + "job", wait=30).release()
+        client.process.send_signal(signal.SIGCONT)
+        assert client.call("is_held") != has_member
+    assert client.call("wait_for_loss", wait=5)

@@ -17,6 +17,8 @@ type hold struct {
 	client      *Client
 	description string
 	renewalPath string
+	leases      []string
+	group       *LockGroup // Renews this hold, unless it is nil.
 	release     request
 	ttl         time.Duration
 	lifetime    context.Context
@@ -89,6 +91,9 @@ func (h *hold) startRenewal(ctx context.Context, response grant, firstSendTime t
 			return err
 		}
 	}
+	if h.group != nil {
+		return h.group.addMember(ctx, h)
+	}
 	h.lifetime, h.cancel = context.WithCancelCause(h.client.lifetime)
 	go h.renewUntilStopped()
 	go h.enforceDeadline()
@@ -98,28 +103,34 @@ func (h *hold) startRenewal(ctx context.Context, response grant, firstSendTime t
 func (h *hold) renewLease(ctx context.Context) (time.Duration, error) {
 	firstSendTime := readClock()
 	var response grant
-	err := h.client.call(ctx, request{
-		method:         "POST",
-		target:         h.renewalPath,
-		body:           []byte("{}"),
-		repeatable:     true,
-		attemptTimeout: min(h.ttl/5, defaultAttemptTimeout),
-	}, &response)
+	err := h.client.call(ctx, newRenewalRequest(h.renewalPath, fields{}, h.ttl), &response)
 	return response.computeDeadline(firstSendTime), err
 }
 
+func newRenewalRequest(target string, body fields, ttl time.Duration) request {
+	return request{method: "POST", target: target, body: body.encodeJSON(), repeatable: true, attemptTimeout: min(ttl/5, defaultAttemptTimeout)}
+}
+
+// computeRenewalDelay renews about every quarter period, because a deadline is 0.88 periods after its request.
+func computeRenewalDelay(timeLeft, ttl time.Duration) time.Duration { return timeLeft - ttl*63/100 }
+
 func (h *hold) renewUntilStopped() {
-	// A deadline is 0.88 periods after its request, so this renews about every quarter period.
-	for sleepFor(h.lifetime, max(h.TimeLeft()-h.ttl*63/100, h.ttl/50)) && h.IsHeld() {
+	for sleepFor(h.lifetime, max(computeRenewalDelay(h.TimeLeft(), h.ttl), h.ttl/50)) && h.IsHeld() {
 		deadline, err := h.renewLease(h.lifetime)
 		if HasCode(err, "lease_not_found") {
 			h.cancel(h.newLossError())
 		}
-		h.mutex.Lock()
-		if err == nil && readClock() < h.deadline && deadline > h.deadline {
-			h.deadline = deadline
+		if err == nil {
+			h.extendDeadline(deadline)
 		}
-		h.mutex.Unlock()
+	}
+}
+
+func (h *hold) extendDeadline(deadline time.Duration) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if readClock() < h.deadline && deadline > h.deadline {
+		h.deadline = deadline
 	}
 }
 

@@ -40,6 +40,22 @@ type LockOptions struct {
 	Wait   time.Duration // How long to wait for the lock or a job.
 	Holder string        // A label for operators.
 	Mode   LockMode      // Exclusive by default, and always for a claim.
+	Group  *LockGroup    // The group that the grant joins, whose period it has.
+}
+
+// selectTTL fails unless the options' group, if any, can take a grant of c.
+func (o LockOptions) selectTTL(c *Client) (time.Duration, error) {
+	switch {
+	case o.Group == nil:
+		return cmp.Or(o.TTL, defaultTTL), nil
+	case o.Group.client != c:
+		return 0, wrapError("invalid_argument", errors.New("options.Group was not created by this client"))
+	case o.TTL != 0 && o.TTL != o.Group.ttl:
+		return 0, wrapError("invalid_argument", fmt.Errorf("options.TTL is %v, but that of options.Group is %v", o.TTL, o.Group.ttl))
+	case !o.Group.IsHeld():
+		return 0, &Error{Code: "lease_not_found", Message: "the lock group has ended"}
+	}
+	return o.Group.ttl, nil
 }
 
 // Lock is a grant that is renewed in the background until it is released or lost.
@@ -55,6 +71,7 @@ func (c *Client) newLock(response grant, ttl time.Duration) *Lock {
 		client:      c,
 		description: fmt.Sprintf("lock %q with token %d", response.Lock, response.Token),
 		renewalPath: buildPath("leases", response.Lease) + "/renew",
+		leases:      []string{response.Lease},
 		release:     request{method: "DELETE", target: buildPath("locks", response.Lock) + fields{"token": response.Token}.encodeQuery()},
 		ttl:         ttl,
 	}}
@@ -126,7 +143,10 @@ func (c *Client) requestGrant(ctx context.Context, path string, body fields, opt
 	if options.Wait < 0 {
 		return nil, wrapError("invalid_argument", fmt.Errorf("options.Wait must be at least 0, but is %v", options.Wait))
 	}
-	ttl := cmp.Or(options.TTL, defaultTTL)
+	ttl, err := options.selectTTL(c)
+	if err != nil {
+		return nil, err
+	}
 	body["ttl_ms"] = ttl.Milliseconds()
 	body.setIfNotEmpty("holder", options.Holder)
 	options.Mode.addFields(body)
@@ -146,6 +166,7 @@ func (c *Client) requestGrant(ctx context.Context, path string, body fields, opt
 		if err == nil {
 			possiblyGranted = true
 			lock := c.newLock(response, ttl)
+			lock.group = options.Group
 			if err = lock.startRenewal(ctx, response, firstSendTime); err == nil {
 				return &Job{response.decodeEntry(), lock, response.Attempt}, nil
 			}
@@ -171,7 +192,7 @@ func (c *Client) requestGrant(ctx context.Context, path string, body fields, opt
 		delete(body, "wait_id")
 		// A grant that was never returned has no holder, and expires with its lease.
 		retryable := HasCode(err, "lock_held", "not_found", "stale_token", "lease_not_found", "outcome_unknown")
-		if !retryable || ctx.Err() != nil || readClock() >= waitDeadline {
+		if !retryable || ctx.Err() != nil || options.Group.hasEnded() || readClock() >= waitDeadline {
 			if possiblyGranted && !HasCode(err, "outcome_unknown") {
 				err = wrapError("outcome_unknown", err)
 			} else if HasCode(err, "lease_not_found") {

@@ -1,7 +1,6 @@
 package tenure
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -35,6 +34,10 @@ func (c *Client) acquireSet(ctx context.Context, names []string, getMode func(st
 	if options.Wait < 0 {
 		return nil, wrapError("invalid_argument", fmt.Errorf("options.Wait must be at least 0, but is %v", options.Wait))
 	}
+	var err error
+	if options.TTL, err = options.selectTTL(c); err != nil {
+		return nil, err
+	}
 	locks := []fields{}
 	for _, name := range names {
 		if err := checkUTF8(name); err != nil {
@@ -64,7 +67,7 @@ func (c *Client) acquireSet(ctx context.Context, names []string, getMode func(st
 			go c.call(context.WithoutCancel(ctx), cancellation, &struct{}{})
 			return nil, err
 		}
-		if c.call(ctx, cancellation, &struct{}{}) != nil || readClock() >= waitDeadline+c.timeout {
+		if c.call(ctx, cancellation, &struct{}{}) != nil || options.Group.hasEnded() || readClock() >= waitDeadline+c.timeout {
 			return nil, err
 		}
 	}
@@ -72,7 +75,7 @@ func (c *Client) acquireSet(ctx context.Context, names []string, getMode func(st
 
 // requestSet fails with "outcome_unknown" if a lock may be held under secret.
 func (c *Client) requestSet(ctx context.Context, locks []fields, secret string, options LockOptions) (*LockSet, error) {
-	ttl := cmp.Or(options.TTL, defaultTTL)
+	ttl := options.TTL
 	body := fields{"locks": locks, "unique_secret": secret, "ttl_ms": ttl.Milliseconds(), "wait_ms": options.Wait.Milliseconds()}
 	body.setIfNotEmpty("holder", options.Holder)
 	var response struct {
@@ -90,11 +93,13 @@ func (c *Client) requestSet(ctx context.Context, locks []fields, secret string, 
 		client:      c,
 		description: fmt.Sprintf("the set of %d locks with %q", len(locks), locks[0]["lock"]),
 		renewalPath: path + "/renew",
+		group:       options.Group,
 		release:     request{method: "DELETE", target: path, repeatable: true, releaseSecret: secret},
 		ttl:         ttl,
 	}}
 	for _, lock := range response.Locks {
 		set.Tokens[lock.Lock] = lock.Token
+		set.leases = append(set.leases, lock.Lease)
 	}
 	if err := set.startRenewal(ctx, response.grant, firstSendTime); err != nil {
 		return nil, wrapError("outcome_unknown", err)

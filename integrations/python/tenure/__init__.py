@@ -2,6 +2,7 @@
 
 from ._client import Client, Job
 from ._lock import Hold, Lock, LockMode, LockSet
+from ._lock_group import LockGroup
 from ._model import Batch, Change, Commit, Entry, TenureError
 from ._transaction import Transaction
 
@@ -14,6 +15,7 @@ __all__ = [
     "Hold",
     "Job",
     "Lock",
+    "LockGroup",
     "LockMode",
     "LockSet",
     "TenureError",

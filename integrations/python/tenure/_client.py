@@ -13,7 +13,8 @@ from functools import partial
 from typing import Self, TypeVar, cast
 
 from ._clock import read_clock
-from ._lock import Hold, Lock, LockMode, LockSet
+from ._lock import GrantHold, Hold, Lock, LockMode, LockSet
+from ._lock_group import LockGroup
 from ._lock_set import request_lock_set
 from ._model import (
     Batch,
@@ -34,6 +35,7 @@ from ._transaction import Transaction
 from ._transport import RETRY_WINDOW, Transport, add_query, build_path
 
 CLAIMS_PATH = "/v1/claims"
+DEFAULT_TTL = 10
 FIRST_PAGE_SIZE = 1000
 MAX_PAGE_SIZE = 10_000
 DEFAULT_PROCESSING_TIMEOUT_MS = 60_000
@@ -201,10 +203,11 @@ class Client:
         self,
         name: str,
         *,
-        ttl: float = 10,
+        ttl: float | None = None,
         wait: float = 0,
         holder: str | None = None,
         on_lost: Callable[[], object] | None = None,
+        group: LockGroup | None = None,
         shared: bool = False,
         permits: int | None = None,
         weight: int | None = None,
@@ -212,18 +215,26 @@ class Client:
         """Raises `lock_held` after `wait`. `on_lost` runs on a background thread when `Lock.lost` is set.
 
         The grant is exclusive unless it is `shared`, or takes `weight` (by default 1) of `permits`.
+        `ttl` is 10, or that of the `group` that the lock joins.
         """
         parameters = {"holder": holder} | LockMode(shared, permits, weight)._encode()
-        return self._request_grant(build_path("locks", name), parameters, ttl, wait, on_lost, lambda lock, _: lock)
+        path = build_path("locks", name)
+        return self._request_grant(path, parameters, ttl, wait, on_lost, group, lambda lock, _: lock)
+
+    def create_lock_group(self, *, ttl: float = DEFAULT_TTL, on_lost: Callable[[], object] | None = None) -> LockGroup:
+        """Creates one lease for locks of any partitions, which join it as their `group`. It sends nothing."""
+        group = LockGroup(self._transport, ttl, on_lost)
+        return self._start_hold(group, group._start_threads, lambda: group)
 
     def acquire_all(
         self,
         names: Iterable[str] | Mapping[str, LockMode],
         *,
-        ttl: float = 10,
+        ttl: float | None = None,
         wait: float = 0,
         holder: str | None = None,
         on_lost: Callable[[], object] | None = None,
+        group: LockGroup | None = None,
         shared: bool = False,
         permits: int | None = None,
         weight: int | None = None,
@@ -239,19 +250,21 @@ class Client:
             raise ValueError(f"names has a mode for each lock, which excludes {common_mode}")
         modes = names.items() if isinstance(names, Mapping) else [(name, common_mode) for name in names]
         locks = [{"lock": name} | mode._encode() for name, mode in modes]
+        ttl = self._select_ttl(ttl, group)
         lock_set = request_lock_set(
             self._transport, locks, ttl=ttl, wait=wait, timeout=self._timeout, holder=holder, on_lost=on_lost
         )
-        return self._start_hold(lock_set, lambda: lock_set)
+        return self._start_grant(lock_set, group, lambda: lock_set)
 
     def claim_next(
         self,
         prefix: str,
         *,
-        ttl: float = 10,
+        ttl: float | None = None,
         wait: float = 0,
         holder: str | None = None,
         on_lost: Callable[[], object] | None = None,
+        group: LockGroup | None = None,
         max_attempts: int | None = None,
         dead_letter: str | None = None,
     ) -> Job | None:
@@ -261,7 +274,7 @@ class Client:
         """
         parameters = {"prefix": prefix, "holder": holder, "max_attempts": max_attempts, "dead_letter": dead_letter}
         try:
-            return self._request_grant(CLAIMS_PATH, parameters, ttl, wait, on_lost, decode_job)
+            return self._request_grant(CLAIMS_PATH, parameters, ttl, wait, on_lost, group, decode_job)
         except TenureError as error:
             if error.code == "not_found":
                 return None
@@ -342,11 +355,13 @@ class Client:
         self,
         path: str,
         parameters: Json,
-        ttl: float,
+        ttl: float | None,
         wait: float,
         on_lost: Callable[[], object] | None,
+        group: LockGroup | None,
         create_result: Callable[[Lock, Json], T],
     ) -> T:
+        ttl = self._select_ttl(ttl, group)
         if not wait >= 0:
             raise ValueError(f"wait must be at least 0, but is {wait}")
         wait_deadline = read_clock() + wait
@@ -378,14 +393,23 @@ class Client:
                         error = TenureError("lock_held", f"the lock was not granted in time: {error.message}")
                     raise (create_unknown_outcome(error) if possibly_granted else error) from None
             else:
-                return self._start_hold(lock, partial(create_result, lock, grant))
+                return self._start_grant(lock, group, partial(create_result, lock, grant))
 
-    def _start_hold(self, hold: Hold, create_result: Callable[[], T]) -> T:
+    def _select_ttl(self, ttl: float | None, group: LockGroup | None) -> float:
+        if group:
+            return group._check_usable(self._transport, ttl)
+        return DEFAULT_TTL if ttl is None else ttl
+
+    def _start_grant(self, hold: GrantHold, group: LockGroup | None, create_result: Callable[[], T]) -> T:
+        start_renewal = partial(group._add_member, hold) if group else hold._start_threads
+        return self._start_hold(hold, start_renewal, create_result)
+
+    def _start_hold(self, hold: Hold, start_renewal: Callable[[], None], create_result: Callable[[], T]) -> T:
         try:
             self._locks.get().add_lock(hold)
             if self._transport.is_closed():
                 raise create_unknown_outcome(TenureError("closed", "the client was closed before the grant"))
-            hold._start_threads()
+            start_renewal()
             return create_result()
         except BaseException:
             # A signal handler can raise here. The caller gets no lock, so the grant must expire.

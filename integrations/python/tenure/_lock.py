@@ -1,4 +1,4 @@
-"""A held lock or lock set: its renewal and the holder's deadline."""
+"""A held lock, lock set or lock group: its renewal and the holder's deadline."""
 
 import threading
 from abc import ABC, abstractmethod
@@ -35,37 +35,20 @@ class HoldState:
 
 
 class Hold(ABC):
-    """A lock or a lock set that is renewed in the background. Leaving its `with` block releases it.
+    """A lock, a lock set or a lock group that is renewed in the background. Leaving its `with` block releases it.
 
     It belongs to the process that acquired it. In a forked child it is lost, and `on_lost` does not run.
     """
 
     def __init__(
-        self,
-        transport: Transport,
-        grant: Json,
-        first_send_time: float,
-        ttl: float,
-        on_lost: Callable[[], object] | None,
-        *,
-        description: str,
-        renewal_path: str,
+        self, transport: Transport, ttl: float, on_lost: Callable[[], object] | None, description: str
     ) -> None:
         self._description = description
-        self._renewal_path = renewal_path
         self._transport = transport
         self._ttl = ttl
         self._on_lost = on_lost
         self._state = ProcessLocal(HoldState(lost=False), lambda: HoldState(lost=True))
         self._released = False
-        self._deadline = compute_deadline(first_send_time, grant)
-        if grant["valid_for_ms"] == 0:
-            error = TenureError("stale_token", f"the grant of {description} had no time left in its response")
-            error.lease = grant.get("lease")  # A server that was too late to renew the grant leaves it held.
-            raise error
-        # A wait or a retry can consume the period before the holder has started.
-        while self._deadline - read_clock() < ttl / 2:
-            self._deadline = self._renew_lease(None)
 
     def _start_threads(self) -> None:
         try:
@@ -94,7 +77,7 @@ class Hold(ABC):
         """Returns the seconds until the holder's deadline, or 0 after a loss or release."""
         state = self._state.get()
         with state.mutex:
-            time_left = 0 if state.stopping else self._deadline - read_clock()
+            time_left = 0 if state.stopping else self._get_deadline() - read_clock()
         if time_left > 0:
             return time_left
         # The caller may end the program before the deadline thread runs.
@@ -118,6 +101,12 @@ class Hold(ABC):
         self._released = True
 
     @abstractmethod
+    def _get_deadline(self) -> float: ...
+
+    @abstractmethod
+    def _renew_leases(self, timeout: float) -> None: ...
+
+    @abstractmethod
     def _send_release(self) -> None: ...
 
     @abstractmethod
@@ -134,7 +123,7 @@ class Hold(ABC):
                 return
             state.stopping = True
             state.stopped.set()
-            if not lost and read_clock() < self._deadline:
+            if not lost and read_clock() < self._get_deadline():
                 return
             # The interpreter waits for this thread at exit. It starts first, because `lost` may end the program.
             callback_pending = self._on_lost is not None and not self._start_callback_thread(state)
@@ -162,40 +151,82 @@ class Hold(ABC):
         if thread and threading.current_thread().name != CALLBACK_THREAD_NAME:
             thread.join(timeout)
 
-    def _renew_lease(self, timeout: float | None) -> float:
-        first_send_time = read_clock()
-        response = self._transport.call(
-            "POST",
-            self._renewal_path,
-            {},
-            repeatable=True,
-            timeout=timeout,
-            attempt_timeout=min(self._ttl / 5, ATTEMPT_TIMEOUT),
+    def _send_renewal(self, path: str, body: Json, timeout: float | None) -> Json:
+        attempt_timeout = min(self._ttl / 5, ATTEMPT_TIMEOUT)
+        return self._transport.call(
+            "POST", path, body, repeatable=True, timeout=timeout, attempt_timeout=attempt_timeout
         )
-        return compute_deadline(first_send_time, response)
+
+    def _wait_for_renewal(self) -> bool:
+        """Returns False if the renewal has stopped."""
+        return not self._state.get().stopped.wait(max(self._get_renewal_delay(), self._ttl / 50))
+
+    def _get_renewal_delay(self) -> float:
+        # A deadline is 0.88 periods after its request, so this renews about every quarter period.
+        return self.get_time_left() - self._ttl * 0.63
 
     def _renew_until_stopped(self) -> None:
-        state = self._state.get()
-        # A deadline is 0.88 periods after its request, so this renews about every quarter period.
-        while not state.stopped.wait(max(self.get_time_left() - self._ttl * 0.63, self._ttl / 50)):
-            if (time_left := self.get_time_left()) == 0:
-                return
+        while self._wait_for_renewal() and (time_left := self.get_time_left()) > 0:
             try:
-                deadline = self._renew_lease(time_left)
+                self._renew_leases(time_left)
             except TenureError as error:
                 if error.code == "lease_not_found":
                     self._stop_renewal(lost=True)
-                continue
-            with state.mutex:
-                if read_clock() < self._deadline:
-                    self._deadline = max(self._deadline, deadline)
 
     def _enforce_deadline(self) -> None:
         while (time_left := self.get_time_left()) > 0:
             self._state.get().stopped.wait(min(time_left, MAX_WAIT_SECONDS))
 
 
-class Lock(Hold):
+class GrantHold(Hold):
+    """A hold with the leases of one response."""
+
+    def __init__(
+        self,
+        transport: Transport,
+        grant: Json,
+        first_send_time: float,
+        ttl: float,
+        on_lost: Callable[[], object] | None,
+        *,
+        description: str,
+        renewal_path: str,
+    ) -> None:
+        super().__init__(transport, ttl, on_lost, description)
+        self._renewal_path = renewal_path
+        self._leases: list[str] = [lock["lease"] for lock in grant.get("locks", [grant])]
+        self._deadline = compute_deadline(first_send_time, grant)
+        self._stop_listener: Callable[[], None] | None = None
+        if grant["valid_for_ms"] == 0:
+            error = TenureError("stale_token", f"the grant of {description} had no time left in its response")
+            error.lease = grant.get("lease")  # A server that was too late to renew the grant leaves it held.
+            raise error
+        # A wait or a retry can consume the period before the holder has started.
+        while self._deadline - read_clock() < ttl / 2:
+            self._deadline = self._renew_lease(None)
+
+    def _get_deadline(self) -> float:
+        return self._deadline
+
+    def _renew_lease(self, timeout: float | None) -> float:
+        first_send_time = read_clock()
+        return compute_deadline(first_send_time, self._send_renewal(self._renewal_path, {}, timeout))
+
+    def _renew_leases(self, timeout: float) -> None:
+        self._extend_deadline(self._renew_lease(timeout))
+
+    def _extend_deadline(self, deadline: float) -> None:
+        with self._state.get().mutex:
+            if read_clock() < self._deadline:
+                self._deadline = max(self._deadline, deadline)
+
+    def _stop_renewal(self, *, lost: bool) -> None:
+        super()._stop_renewal(lost=lost)
+        if self._stop_listener:
+            self._stop_listener()
+
+
+class Lock(GrantHold):
     """One grant of a lock."""
 
     def __init__(
@@ -238,7 +269,7 @@ class LockMode:
         return omit_none({"shared": self.shared or None, "permits": self.permits, "weight": self.weight})
 
 
-class LockSet(Hold):
+class LockSet(GrantHold):
     """The grants of several locks as one hold. `tokens` has the token of each, in the order of the request."""
 
     def __init__(

@@ -29,12 +29,12 @@ type command struct {
 	MaxAttempts                                           int    `json:"max_attempts"`
 	Delay                                                 float64
 	Expected                                              string
-	Fenced, Finite, Reverse, Shared                       bool
+	Fenced, Finite, Grouped, Reverse, Shared              bool
 }
 
 type object = map[string]any
 
-// hold is a lock or a lock set.
+// hold is a lock, a lock set or a lock group.
 type hold interface {
 	Context() context.Context
 	IsHeld() bool
@@ -46,6 +46,7 @@ type adapter struct {
 	client    *tenure.Client
 	lock      *tenure.Lock
 	set       *tenure.LockSet
+	group     *tenure.LockGroup
 	hold      hold
 	job       *tenure.Job
 	readBatch func() (tenure.Batch, error, bool)
@@ -88,6 +89,9 @@ func (a *adapter) runCommand(ctx context.Context, c command) (any, error) {
 	}
 	lockOptions := tenure.LockOptions{TTL: toDuration(c.TTL), Wait: toDuration(c.Wait)}
 	lockOptions.Mode = tenure.LockMode{Shared: c.Shared, Permits: c.Permits, Weight: c.Weight}
+	if c.Grouped {
+		lockOptions.Group = a.group
+	}
 	feedOptions := tenure.FeedOptions{Start: c.Start, Cursor: c.Cursor, Prefix: c.Key, UntilCaughtUp: c.Finite}
 	switch c.Operation {
 	case "connect":
@@ -160,6 +164,10 @@ func (a *adapter) runCommand(ctx context.Context, c command) (any, error) {
 			a.hold = a.set
 			return a.set.Tokens, nil
 		}
+	case "create_group":
+		a.group, err = a.client.NewLockGroup(toDuration(c.TTL))
+	case "select_group":
+		a.hold = a.group
 	case "put_under_set":
 		commit, err := a.client.BeginTransaction().IfAllHeld(a.set).Put(c.Key, value).Commit(ctx)
 		return commit.Version, err

@@ -1,6 +1,7 @@
 package io.tenure.client;
 
 import io.tenure.client.internal.support.Operations;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -63,6 +64,9 @@ public interface LockOperations {
 
   CompletableFuture<LockSet> acquireAllAsync(
       Map<String, LockMode> modesByName, LockOptions options);
+
+  /** Creates a group whose locks have the period {@code ttl}, from 1 s to 1 h. It sends nothing. */
+  LockGroup createLockGroup(Duration ttl);
 
   /**
    * Finds the first key with {@code prefix} for which the lock of the same name is free, and

@@ -33,6 +33,11 @@ public sealed interface LockOptions {
     return defaults().lease(lease);
   }
 
+  /** Holds the lock as a member of {@code group}, with its period. Does not wait. */
+  static Builder group(LockGroup group) {
+    return defaults().group(group);
+  }
+
   /** Queues for a held lock for at most {@code waitTime}. */
   Builder waitUpTo(Duration waitTime);
 
@@ -69,10 +74,15 @@ public sealed interface LockOptions {
 
   @Nullable Lease getLease();
 
-  /** Complete, immutable options on which {@code ttl} and {@code lease} keep the others. */
+  @Nullable LockGroup getGroup();
+
+  /**
+   * Complete, immutable options on which {@code ttl}, {@code lease} and {@code group} keep the
+   * others.
+   */
   final class Builder implements LockOptions {
     private static final Builder DEFAULTS =
-        new Builder(null, Duration.ZERO, "", null, LockMode.EXCLUSIVE);
+        new Builder(null, Duration.ZERO, "", null, LockMode.EXCLUSIVE, null);
 
     /** Null unless an option of the lock's own lease is set. */
     private final LeaseOptions.@Nullable Builder leaseOptions;
@@ -81,13 +91,24 @@ public sealed interface LockOptions {
     private final String holder;
     private final @Nullable Lease lease;
     private final LockMode mode;
+    private final @Nullable LockGroup group;
 
     private Builder(
         LeaseOptions.@Nullable Builder leaseOptions,
         Duration waitTime,
         String holder,
         @Nullable Lease lease,
-        LockMode mode) {
+        LockMode mode,
+        @Nullable LockGroup group) {
+      if (group != null
+          && (lease != null
+              || leaseOptions == null
+              || !leaseOptions.isRenewed()
+              || !leaseOptions.getTtl().equals(group.ttl()))) {
+        throw new IllegalArgumentException(
+            "lease, withoutRenewal and another ttl do not apply to a lock group, whose ttl is %d ms"
+                .formatted(group.ttl().toMillis()));
+      }
       if (leaseOptions != null && lease != null) {
         throw new IllegalArgumentException(
             "ttl, releaseSecret and withoutRenewal do not apply to the existing lease "
@@ -98,43 +119,58 @@ public sealed interface LockOptions {
       this.holder = holder;
       this.lease = lease;
       this.mode = mode;
+      this.group = group;
     }
 
     public Builder ttl(Duration ttl) {
-      return new Builder(getLeaseOptions().ttl(ttl), waitTime, holder, lease, mode);
+      return new Builder(getLeaseOptions().ttl(ttl), waitTime, holder, lease, mode, group);
     }
 
     public Builder lease(Lease lease) {
       return new Builder(
-          leaseOptions, waitTime, holder, Objects.requireNonNull(lease, "lease"), mode);
+          leaseOptions, waitTime, holder, Objects.requireNonNull(lease, "lease"), mode, group);
+    }
+
+    public Builder group(LockGroup group) {
+      boolean hasTtl =
+          leaseOptions != null
+              && !leaseOptions.getTtl().equals(DEFAULTS.getLeaseOptions().getTtl());
+      return new Builder(
+          hasTtl ? leaseOptions : getLeaseOptions().ttl(group.ttl()),
+          waitTime,
+          holder,
+          lease,
+          mode,
+          group);
     }
 
     @Override
     public Builder waitUpTo(Duration waitTime) {
       Durations.checkRange("wait time", waitTime, 0, Long.MAX_VALUE);
-      return new Builder(leaseOptions, waitTime, holder, lease, mode);
+      return new Builder(leaseOptions, waitTime, holder, lease, mode, group);
     }
 
     @Override
     public Builder holder(String holder) {
       Operations.checkText("holder", holder);
-      return new Builder(leaseOptions, waitTime, holder, lease, mode);
+      return new Builder(leaseOptions, waitTime, holder, lease, mode, group);
     }
 
     @Override
     public Builder withoutRenewal() {
-      return new Builder(getLeaseOptions().withoutRenewal(), waitTime, holder, lease, mode);
+      return new Builder(getLeaseOptions().withoutRenewal(), waitTime, holder, lease, mode, group);
     }
 
     @Override
     public Builder releaseSecret(String secret) {
-      return new Builder(getLeaseOptions().releaseSecret(secret), waitTime, holder, lease, mode);
+      return new Builder(
+          getLeaseOptions().releaseSecret(secret), waitTime, holder, lease, mode, group);
     }
 
     @Override
     public Builder mode(LockMode mode) {
       return new Builder(
-          leaseOptions, waitTime, holder, lease, Objects.requireNonNull(mode, "mode"));
+          leaseOptions, waitTime, holder, lease, Objects.requireNonNull(mode, "mode"), group);
     }
 
     @Override
@@ -160,6 +196,11 @@ public sealed interface LockOptions {
     @Override
     public @Nullable Lease getLease() {
       return lease;
+    }
+
+    @Override
+    public @Nullable LockGroup getGroup() {
+      return group;
     }
   }
 }

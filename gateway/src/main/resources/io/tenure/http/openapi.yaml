@@ -352,6 +352,41 @@ paths:
       responses:
         '200': {$ref: '#/components/responses/LeaseDeadline'}
         default: {$ref: '#/components/responses/Error'}
+  /v1/lease-renewals:
+    post:
+      operationId: renewLeases
+      summary: Restart the periods of leases of any partitions. It is safe to repeat without an idempotency key.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [leases]
+              properties:
+                leases: {type: array, minItems: 1, maxItems: 4096, items: {$ref: '#/components/schemas/LeaseId'}}
+      responses:
+        '200':
+          description: Each lease is in one of the two lists. After an error, any of them may have been renewed.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [renewed, not_found]
+                properties:
+                  renewed:
+                    type: array
+                    items:
+                      type: object
+                      additionalProperties: false
+                      required: [lease, valid_for_ms]
+                      properties:
+                        lease: {$ref: '#/components/schemas/LeaseId'}
+                        valid_for_ms: {$ref: '#/components/schemas/ValidFor'}
+                  not_found: {type: array, description: The leases that have ended or are revoked., items: {$ref: '#/components/schemas/LeaseId'}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/leases/{lease}/revoke:
     parameters: [{$ref: '#/components/parameters/Lease'}]
     post:

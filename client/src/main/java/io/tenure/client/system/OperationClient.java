@@ -110,6 +110,28 @@ public final class OperationClient {
     return future;
   }
 
+  /** Renews {@code leaseIds} with one call for each partition. The results are in their order. */
+  public List<CompletableFuture<Result>> submitRenewals(List<Long> leaseIds) {
+    leaseIds.forEach(leaseId -> invoker.validateOperation(new Operation.RenewLease(leaseId)));
+    List<CompletableFuture<Result>> results =
+        leaseIds.stream().map(unused -> new CompletableFuture<Result>()).toList();
+    engine
+        .getLoop()
+        .execute(
+            () -> {
+              for (int index = 0; index < leaseIds.size(); index++) {
+                CompletableFuture<Result> future = results.get(index);
+                engine
+                    .getRenewalBatcher()
+                    .startRenewal(
+                        leaseIds.get(index),
+                        engine.getCallTimeoutNanos(),
+                        (result, firstSendNanos) -> future.complete(result));
+              }
+            });
+    return results;
+  }
+
   private static Call.Priority selectPriority(Operation operation) {
     if (operation.isLongPoll()) {
       return Call.Priority.WINDOWED;

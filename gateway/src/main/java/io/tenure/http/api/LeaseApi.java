@@ -7,15 +7,19 @@ import io.tenure.http.server.Exchange;
 import io.tenure.http.server.Json;
 import io.tenure.http.server.Parameters;
 import io.tenure.http.server.Route;
+import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.LeaseIds;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Result;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** The routes of leases. */
 public final class LeaseApi {
+  private static final int MAX_RENEWED_LEASES = 4096;
+
   private final GatewayClients clients;
 
   public LeaseApi(GatewayClients clients) {
@@ -26,6 +30,7 @@ public final class LeaseApi {
     return List.of(
         Route.create("POST", "/v1/leases", this::grantLease),
         Route.create("POST", "/v1/leases/{lease}/renew", this::renewLease),
+        Route.create("POST", "/v1/lease-renewals", this::renewLeases),
         Route.create(
             "POST",
             "/v1/leases/{lease}/revoke",
@@ -72,6 +77,27 @@ public final class LeaseApi {
     exchange.sendJson(encodeTimeLeft(result));
   }
 
+  private void renewLeases(Exchange exchange) {
+    List<String> texts = exchange.parseBody("leases").getTexts("leases");
+    Limits.checkRange("number of leases", texts.size(), 1, MAX_RENEWED_LEASES);
+    List<Long> leaseIds = texts.stream().map(LeaseApi::parseLeaseId).distinct().toList();
+    List<Result> results =
+        clients.getOperationClient(exchange).submitRenewals(leaseIds).stream()
+            .map(CompletableFuture::join)
+            .toList();
+    ObjectNode json = Json.createObject();
+    ArrayNode renewed = json.putArray("renewed");
+    ArrayNode notFound = json.putArray("not_found");
+    for (int index = 0; index < results.size(); index++) {
+      if (results.get(index).hasCode(ErrorCode.LEASE_NOT_FOUND)) {
+        notFound.add(Long.toString(leaseIds.get(index)));
+      } else {
+        renewed.add(encodeTimeLeft(results.get(index)));
+      }
+    }
+    exchange.sendJson(json);
+  }
+
   private void endLease(Exchange exchange, boolean byHolder) {
     exchange.parseBody();
     Result.Written written =
@@ -108,12 +134,15 @@ public final class LeaseApi {
   }
 
   private static long parseLeaseId(Exchange exchange) {
+    return parseLeaseId(exchange.getPathParameter());
+  }
+
+  private static long parseLeaseId(String text) {
     try {
-      return Long.parseLong(exchange.getPathParameter());
+      return Long.parseLong(text);
     } catch (NumberFormatException exception) {
       throw new IllegalArgumentException(
-          "lease id '%.100s' is not a decimal integer".formatted(exchange.getPathParameter()),
-          exception);
+          "lease id '%.100s' is not a decimal integer".formatted(text), exception);
     }
   }
 }

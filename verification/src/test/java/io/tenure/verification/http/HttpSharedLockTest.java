@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
@@ -48,6 +50,30 @@ class HttpSharedLockTest {
     node.expectError(
         409, "stale_token", "GET", "/v1/grants/furnace?token=" + first.get("token"), "");
     node.expectSuccess("PUT", "/v1/keys/batch?lock=furnace&token=" + second.get("token"), "hot");
+  }
+
+  @Test
+  void renewsLeasesOfAllPartitionsAndNamesTheEndedOnes() throws IOException {
+    List<String> leases = new ArrayList<>();
+    for (int index = 0; index < 20; index++) {
+      leases.add(
+          node.expectSuccess("POST", "/v1/locks/group/" + index, "{'ttl_ms': 600000}")
+              .get("lease")
+              .asText());
+    }
+    node.expectSuccess("POST", "/v1/leases/%s/revoke".formatted(leases.get(3)), "{}");
+
+    JsonNode response =
+        otherNode.expectSuccess(
+            "POST",
+            "/v1/lease-renewals",
+            "{'leases': ['%s']}".formatted(String.join("', '", leases)));
+    assertThat(response.get("not_found"))
+        .extracting(JsonNode::asText)
+        .containsExactly(leases.remove(3));
+    assertThat(response.get("renewed").findValuesAsText("lease")).isEqualTo(leases);
+    assertThat(response.get("renewed").findValues("valid_for_ms"))
+        .allMatch(millis -> millis.asLong() > 500_000);
   }
 
   @Test
@@ -139,6 +165,10 @@ class HttpSharedLockTest {
           /v1/lock-sets | {'locks': [{'lock': 'a'}, {'lock': 'a'}]} | more than once
           /v1/lock-sets | {'locks': [{'lock': 'a'}, {'lock': ''}]} | lock name size
           /v1/lock-sets | {'locks': [{'lock': 'a'}], 'unique_secret': 'none'} | unique_secret
+          /v1/lease-renewals | {'leases': []} | number of leases is 0
+          /v1/lease-renewals | {'leases': [1]} | array of strings
+          /v1/lease-renewals | {'leases': ['1', 'x']} | lease id 'x'
+          /v1/lease-renewals | {'leases': ['16383']} | partition 16383
           /v1/lock-sets/1-x/renew | {} | set id
           /v1/lock-set-cancellations | {'locks': [{'lock': 'a'}]} | unique_secret
           """)

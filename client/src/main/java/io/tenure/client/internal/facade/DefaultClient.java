@@ -21,6 +21,7 @@ import io.tenure.client.Lease;
 import io.tenure.client.LeaseInfo;
 import io.tenure.client.LeaseOptions;
 import io.tenure.client.Lock;
+import io.tenure.client.LockGroup;
 import io.tenure.client.LockHeldException;
 import io.tenure.client.LockInfo;
 import io.tenure.client.LockMode;
@@ -42,6 +43,7 @@ import io.tenure.client.internal.feed.Watches;
 import io.tenure.client.internal.hold.KeyClaim;
 import io.tenure.client.internal.hold.LeaseHold;
 import io.tenure.client.internal.hold.LockAcquisition;
+import io.tenure.client.internal.hold.LockGroupHold;
 import io.tenure.client.internal.hold.LockHold;
 import io.tenure.client.internal.hold.LockSetAcquisition;
 import io.tenure.client.internal.hold.LossCallbacks;
@@ -58,6 +60,7 @@ import io.tenure.protocol.Slots;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.ReleaseSecret;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -222,6 +225,11 @@ final class DefaultClient implements TenureClient {
   public CompletableFuture<LockSet> acquireAllAsync(
       Map<String, LockMode> modesByName, LockOptions options) {
     return engine.publish(submitAcquireAll(modesByName, options), LockSet::releaseAsync);
+  }
+
+  @Override
+  public LockGroup createLockGroup(Duration ttl) {
+    return new LockGroupHold(engine, LeaseOptions.ttl(ttl).getTtl());
   }
 
   @Override

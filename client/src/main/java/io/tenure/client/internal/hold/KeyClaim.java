@@ -38,6 +38,7 @@ public final class KeyClaim {
   private final byte[] prefix;
   private final LockOptions options;
   private final Operation.ClaimNext.@Nullable DeadLetter deadLetter;
+  private final @Nullable LockGroupHold group;
   private final int partition;
   private final CompletableFuture<Optional<ClaimedKey>> future = new CompletableFuture<>();
   private long startNanos;
@@ -65,6 +66,7 @@ public final class KeyClaim {
     this.heldLocks = heldLocks;
     this.prefix = Operations.encodeText("prefix", prefix);
     this.options = options;
+    this.group = LockGroupHold.findGroup(engine, options);
     this.deadLetter =
         deadLetter == null
             ? null
@@ -82,6 +84,9 @@ public final class KeyClaim {
 
   public void start() {
     startNanos = engine.getLoop().getNanos();
+    if (group != null) {
+      group.addAcquisition(future);
+    }
     engine.abortOnClose(
         future,
         () ->

@@ -60,11 +60,8 @@ final class LeaseRenewer extends RenewalScheduler.Entry {
 
   private long endNanos;
 
-  /** Null until a loss callback starts. */
+  /** Null until a loss callback starts, unless a lock set or a group shares them. */
   private volatile @Nullable LossCallbacks lossCallbacks;
-
-  /** The renewer whose loss callbacks delay this lease's release. */
-  private volatile LeaseRenewer callbackOwner = this;
 
   private boolean renewing;
   private boolean ended;
@@ -125,9 +122,14 @@ final class LeaseRenewer extends RenewalScheduler.Entry {
     return lossCallbacks;
   }
 
-  /** Makes the loss callbacks of {@code owner} count for this lease too, as in a lock set. */
-  void shareLossCallbacks(LeaseRenewer owner) {
-    callbackOwner = owner;
+  /** Makes {@code callbacks} count for this lease too. Call it before a hold is delivered. */
+  void shareLossCallbacks(LossCallbacks callbacks) {
+    lossCallbacks = callbacks;
+  }
+
+  private @Nullable LossCallbacks findStartedCallbacks() {
+    LossCallbacks callbacks = lossCallbacks;
+    return callbacks != null && callbacks.hasStarted() ? callbacks : null;
   }
 
   long getLeaseId() {
@@ -163,7 +165,7 @@ final class LeaseRenewer extends RenewalScheduler.Entry {
 
   /** Returns whether the application may still work under a lost hold of this lease. */
   boolean isLossCallbackRunning() {
-    LossCallbacks callbacks = callbackOwner.lossCallbacks;
+    LossCallbacks callbacks = findStartedCallbacks();
     return callbacks != null && callbacks.isRunning();
   }
 
@@ -186,6 +188,15 @@ final class LeaseRenewer extends RenewalScheduler.Entry {
       renewing = true;
 
       scheduleNextRenewal(0);
+    }
+  }
+
+  /** Advances the next renewal to that of {@code other}, so that the two stay in one round. */
+  void renewWith(LeaseRenewer other) {
+    long renewalNanos = other.getRenewalNanos();
+    if (renewing
+        && renewalNanos <= getEarliestRenewalNanos(lastSendNanos) + getRenewalWindowNanos()) {
+      scheduleRenewal(renewalNanos, renewalNanos);
     }
   }
 
@@ -253,7 +264,7 @@ final class LeaseRenewer extends RenewalScheduler.Entry {
    * lease must have expired.
    */
   void sendRelease(Operation operation, boolean lost, Consumer<Result> callback) {
-    LossCallbacks callbacks = ended || lost ? callbackOwner.lossCallbacks : null;
+    LossCallbacks callbacks = ended || lost ? findStartedCallbacks() : null;
     if (callbacks == null) {
       startRelease(operation, callback);
     } else {
@@ -414,7 +425,7 @@ final class LeaseRenewer extends RenewalScheduler.Entry {
     LocalHold owner = holds.get(0);
     endLease();
     owner.releaseOnClose();
-    LossCallbacks callbacks = callbackOwner.lossCallbacks;
+    LossCallbacks callbacks = findStartedCallbacks();
     if (callbacks != null) {
       CompletableFuture<Boolean> finished = new CompletableFuture<>();
       ScheduledTask timeout =

@@ -34,6 +34,7 @@ abstract class LocalHold implements Hold, TimedHold {
 
   private List<Runnable> lossCallbacks = List.of();
   private List<LongConsumer> renewalListeners = List.of();
+  private @Nullable LockGroupHold group;
   private long deadlineNanos;
   private boolean lost;
   private boolean lossReported;
@@ -124,6 +125,12 @@ abstract class LocalHold implements Hold, TimedHold {
     }
   }
 
+  final void setGroup(LockGroupHold newGroup) {
+    synchronized (monitor) {
+      group = newGroup;
+    }
+  }
+
   /**
    * Moves the deadline, unless it has passed: a caller of {@link #isHeld} may have seen that
    * already.
@@ -138,6 +145,9 @@ abstract class LocalHold implements Hold, TimedHold {
               .getRuntime()
               .callbackExecutor()
               .execute(() -> listener.accept(publicDeadlineNanos));
+        }
+        if (group != null) {
+          group.reportRenewal();
         }
         return;
       }
@@ -194,6 +204,9 @@ abstract class LocalHold implements Hold, TimedHold {
       boolean first = !released;
       released = true;
       clearLossCallbacks();
+      if (group != null) {
+        group.removeMember(this);
+      }
       return first;
     }
   }
@@ -307,6 +320,9 @@ abstract class LocalHold implements Hold, TimedHold {
 
   private void startLossCallbacks() {
     lossReported = true;
+    if (group != null) {
+      group.reportLoss(deadlineNanos());
+    }
     lossCallbacks.forEach(callback -> renewer.getLossCallbacks().startCallback(callback));
     clearLossCallbacks();
   }

@@ -55,6 +55,7 @@ public final class LockAcquisition {
   private final LockOptions options;
   private final @Nullable LeaseHold sharedLease;
 
+  private final @Nullable LockGroupHold group;
   private final int partition;
   private final CompletableFuture<Lock> future = new CompletableFuture<>();
 
@@ -99,6 +100,7 @@ public final class LockAcquisition {
           "lease %d was not granted to this client".formatted(lease.id()));
     }
     this.sharedLease = (LeaseHold) lease;
+    this.group = LockGroupHold.findGroup(engine, options);
     this.acquire =
         Operations.createAcquire(Operations.encodeLockName(name), options, ReleaseSecret.NONE);
     this.partition = OperationValidator.validateOperation(acquire, partitionCount);
@@ -111,6 +113,9 @@ public final class LockAcquisition {
 
   public void start() {
     startNanos = loop.getNanos();
+    if (group != null) {
+      group.addAcquisition(future);
+    }
     if (sharedLease != null || engine.isClosing()) {
       watchForEnd();
     }

@@ -47,6 +47,9 @@ public final class LockHold extends LocalHold implements Lock {
       renewer.stopRenewing();
     }
     renewer.addHold(this);
+    if (options.getGroup() instanceof LockGroupHold group) {
+      group.addMember(this);
+    }
     if (!receiver.test(this)) {
       releaseInBackground();
     }

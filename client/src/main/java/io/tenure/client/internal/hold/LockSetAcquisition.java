@@ -49,6 +49,7 @@ public final class LockSetAcquisition {
   private final Map<String, LockMode> modesByName;
   private final LockOptions options;
   private final LeaseOptions leaseOptions;
+  private final @Nullable LockGroupHold lockGroup;
   private final List<Group> groups = new ArrayList<>();
   private final CompletableFuture<LockSet> future = new CompletableFuture<>();
   private long startNanos;
@@ -69,6 +70,7 @@ public final class LockSetAcquisition {
     this.engine = engine;
     this.modesByName = new LinkedHashMap<>(locks);
     this.options = options;
+    this.lockGroup = LockGroupHold.findGroup(engine, options);
     this.leaseOptions = options.getLeaseOptions();
     Map<Integer, List<String>> namesByPartition = new TreeMap<>();
     for (String name : modesByName.keySet().stream().sorted().toList()) {
@@ -92,6 +94,9 @@ public final class LockSetAcquisition {
 
   public void start() {
     startNanos = engine.getLoop().getNanos();
+    if (lockGroup != null) {
+      lockGroup.addAcquisition(future);
+    }
     Futures.addCallbacks(
         future, unused -> {}, failure -> engine.submitInOrder(this::withdrawAttempt));
     engine.abortOnClose(
@@ -326,6 +331,9 @@ public final class LockSetAcquisition {
       }
       Map<String, LockSet.Grant> grants = new LinkedHashMap<>();
       modesByName.keySet().forEach(name -> grants.put(name, grantsByName.get(name)));
+      if (lockGroup != null) {
+        leases.forEach(lockGroup::addMember);
+      }
       if (!future.complete(new LockSetHold(leases, grants))) {
         endAttempt(() -> {});
       }

@@ -30,7 +30,7 @@ public final class LockSetHold implements LockSet, TimedHold {
     this.firstLease = leases.get(0);
     this.grantsByName = grantsByName;
     for (LeaseHold lease : leases) {
-      lease.renewer.shareLossCallbacks(firstLease.renewer);
+      lease.renewer.shareLossCallbacks(firstLease.renewer.getLossCallbacks());
       lease.setLossListener(this::endLeases);
     }
   }

@@ -16,6 +16,7 @@ public final class LossCallbacks {
   private final ClientRuntime runtime;
   private final List<Runnable> waitingTasks = new ArrayList<>();
   private int runningCount;
+  private volatile boolean started;
 
   LossCallbacks(ClientRuntime runtime) {
     this.runtime = runtime;
@@ -26,12 +27,18 @@ public final class LossCallbacks {
     return RUNNING.get() != null;
   }
 
+  /** Returns whether any callback has ever started. */
+  boolean hasStarted() {
+    return started;
+  }
+
   synchronized boolean isRunning() {
     return runningCount > 0;
   }
 
   synchronized void startCallback(Runnable callback) {
     runningCount++;
+    started = true;
     submitTask(
         () -> {
           RUNNING.set(true);

@@ -9,6 +9,10 @@ final class HoldVariants {
   private static final String POLLS = "core.state.serving.GrantPolls";
   private static final String ANNOUNCER = "core.state.serving.HoldAnnouncer";
 
+  private static final String GROUP = "client.internal.hold.LockGroupHold";
+  private static final String GROUP_LOSS =
+      "LockGroupTest.losesEveryMemberWithOneAndReleasesNoneDuringTheCallback";
+
   private HoldVariants() {}
 
   static List<BrokenVariant> listVariants() {
@@ -37,6 +41,10 @@ final class HoldVariants {
                 "A batch of renewals states the period of a revoked lease",
                 "BatchedRenewalTest.reportsTheLossOfOnlyTheRevokedLease")
             .replaceSource(ANNOUNCER, "&& !lease.committedRevoked", ""),
+        new BrokenVariant("A group's locks are released during its loss callback", GROUP_LOSS)
+            .replaceSource(GROUP, "hold.renewer.shareLossCallbacks(runningCallbacks);", ""),
+        new BrokenVariant("A group's other locks outlast a loss", GROUP_LOSS)
+            .replaceSource(GROUP, "member -> member.renewer.endLease()", "member -> {}"),
         new BrokenVariant(
                 "A token releases any hold", "HoldRulesTest.onlyRevokesWhenAnotherClientReleases")
             .replaceSource(

@@ -87,7 +87,7 @@ final class SharedLockVariants {
                 "LockSetTest.releasesNoLockWhileTheLossCallbackRuns")
             .replaceSource(
                 "client.internal.hold.LockSetHold",
-                "lease.renewer.shareLossCallbacks(firstLease.renewer);",
+                "lease.renewer.shareLossCallbacks(firstLease.renewer.getLossCallbacks());",
                 ""),
         new BrokenVariant(
                 "A set outlives the loss of one lease", "LockSetTest.losesTheWholeSetWithOneLock")
