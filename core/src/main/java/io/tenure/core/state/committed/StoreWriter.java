@@ -24,8 +24,11 @@ public final class StoreWriter {
   /** A partition's changes form one batch, so this bounds the size of a batch. */
   private static final int MAX_PARTITION_DIRTY_BYTES = 8 << 20;
 
-  /** Leases, locks and sessions are encoded on the event loop, which this bounds to a few ms. */
-  private static final int MAX_PARTITION_DIRTY_OBJECTS = 8192;
+  /** Sessions are encoded on the event loop, which this bounds to a few ms. */
+  private static final int MAX_PARTITION_DIRTY_SESSIONS = 8192;
+
+  /** Leases and locks are only listed there. Below this, a checkpoint stores each lease once. */
+  private static final int MAX_PARTITION_DIRTY_LEASE_ROWS = 32_768;
 
   /** A checkpoint advances in this many steps, so that small partitions share a batch. */
   private static final int CHECKPOINT_STEP_COUNT = 128;
@@ -84,8 +87,8 @@ public final class StoreWriter {
     }
     dirtyBytes += addedBytes;
     if (state.rows.getDirtyBytes() > MAX_PARTITION_DIRTY_BYTES
-        || state.leases.getChangedRowCount() + state.requests.getDirtySessionCount()
-            > MAX_PARTITION_DIRTY_OBJECTS) {
+        || state.leases.getChangedRowCount() > MAX_PARTITION_DIRTY_LEASE_ROWS
+        || state.requests.getDirtySessionCount() > MAX_PARTITION_DIRTY_SESSIONS) {
       writeState(state);
     } else if (dirtyBytes > targetDirtyBytes) {
       writeOldestStates();

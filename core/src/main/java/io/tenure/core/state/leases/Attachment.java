@@ -23,6 +23,11 @@ final class Attachment extends LeaseMember<Attachment> {
   }
 
   @Override
+  int estimateStoredBytes() {
+    return 16 + 2 * name.length;
+  }
+
+  @Override
   int estimateBytes() {
     return 112 + name.length;
   }

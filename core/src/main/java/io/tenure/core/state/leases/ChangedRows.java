@@ -4,11 +4,15 @@ import io.tenure.core.state.format.Keyspace;
 import io.tenure.core.state.format.StoreBatch;
 import io.tenure.protocol.log.Effect;
 import io.tenure.runtime.ByteWriter;
+import io.tenure.runtime.StateStore;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /** The rows of a {@link LeaseTable} that differ from the store. */
 final class ChangedRows {
+  private record RowVersion(MetadataRow<?> row, Effect effect, long deadlineIndex) {}
+
   private List<MetadataRow<?>> rows = new ArrayList<>();
 
   int getSize() {
@@ -36,48 +40,56 @@ final class ChangedRows {
     }
   }
 
+  /**
+   * Copies only what can change. The writer encodes the rows, so the event loop has little work for
+   * each, and the batch holds no copy of a name that no memory limit would count.
+   */
   void drainRows(Keyspace keyspace, long agesIndex, StoreBatch batch) {
-    // A removed row and its successor may have the same store key.
-    rows.stream()
-        .filter(row -> row.removed)
-        .forEach(row -> batch.deleteRow(row.createStoreKey(keyspace)));
-    ByteWriter value = new ByteWriter();
+    if (rows.isEmpty()) {
+      return;
+    }
+    List<MetadataRow<?>> removedRows = new ArrayList<>();
+    List<RowVersion> versions = new ArrayList<>(rows.size());
+    long byteCount = 0;
     for (MetadataRow<?> row : rows) {
-      if (!row.removed) {
-        putRow(keyspace, row, row.getStoredDeadlineIndex(agesIndex), value, batch);
+      markStored(row);
+      if (row.removed) {
+        removedRows.add(row);
+      } else {
+        versions.add(new RowVersion(row, row.toEffect(), row.getStoredDeadlineIndex(agesIndex)));
+        byteCount += row.estimateStoredBytes();
       }
     }
-    markAllStored();
+    rows = new ArrayList<>();
+    batch.addBytes(byteCount);
+    batch.addChange(target -> writeRows(keyspace, removedRows, versions, target));
   }
 
-  /**
-   * The writer encodes the row again. Until then the batch shares the row's name, of which the
-   * encoding has two copies that no memory limit counts.
-   */
-  private static void putRow(
+  private static void writeRows(
       Keyspace keyspace,
-      MetadataRow<?> row,
-      long deadlineIndex,
-      ByteWriter buffer,
-      StoreBatch batch) {
-    Effect effect = row.toEffect();
-    buffer.truncate(0);
-    effect.encode(buffer);
-    batch.addBytes((long) row.createStoreKey(keyspace).length + buffer.getSize());
-    batch.addChange(
-        target -> {
-          ByteWriter value = new ByteWriter();
-          effect.encode(value);
-          Lease.encodeDeadlineIndex(deadlineIndex, value);
-          target.put(row.createStoreKey(keyspace), value.toByteArray(), 0, value.getSize());
-        });
+      List<MetadataRow<?>> removedRows,
+      List<RowVersion> versions,
+      StateStore.Batch target) {
+    // A removed row and its successor may have the same store key.
+    removedRows.forEach(row -> target.delete(row.createStoreKey(keyspace)));
+    // The store inserts neighbouring keys faster.
+    versions.sort(Comparator.comparingLong(version -> version.effect.leaseId()));
+    ByteWriter value = new ByteWriter();
+    for (RowVersion version : versions) {
+      value.truncate(0);
+      version.effect.encode(value);
+      Lease.encodeDeadlineIndex(version.deadlineIndex, value);
+      target.put(version.row.createStoreKey(keyspace), value.toByteArray(), 0, value.getSize());
+    }
   }
 
   void markAllStored() {
-    for (MetadataRow<?> row : rows) {
-      row.stored = true;
-      row.changedRowIndex = -1;
-    }
+    rows.forEach(ChangedRows::markStored);
     rows = new ArrayList<>();
+  }
+
+  private static void markStored(MetadataRow<?> row) {
+    row.stored = true;
+    row.changedRowIndex = -1;
   }
 }

@@ -88,6 +88,11 @@ public final class Claim extends LeaseMember<Claim> {
   }
 
   @Override
+  int estimateStoredBytes() {
+    return 32 + 2 * name.length + holder.length();
+  }
+
+  @Override
   int estimateBytes() {
     return (share.isExclusive() ? 200 : 400) + name.length + holderBytes;
   }

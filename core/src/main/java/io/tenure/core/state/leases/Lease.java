@@ -164,6 +164,11 @@ public final class Lease extends MetadataRow<Lease> {
   }
 
   @Override
+  int estimateStoredBytes() {
+    return 64 + owner.length();
+  }
+
+  @Override
   int estimateBytes() {
     return 168 + textBytes;
   }

@@ -35,6 +35,9 @@ abstract sealed class MetadataRow<R extends MetadataRow<R>> extends EntryMap.Ent
     return 0;
   }
 
+  /** Returns about the size of the store key and the value. */
+  abstract int estimateStoredBytes();
+
   /** Returns the heap size of this object and of its entries in the table's indexes. */
   abstract int estimateBytes();
 

@@ -36,7 +36,7 @@ class ChangedRowsTest {
     writeBatch();
 
     assertThat(storedEffects.getLast().key()).isEqualTo(name);
-    assertThat(batch.getByteCount()).isEqualTo(storedBytes);
+    assertThat(batch.getByteCount()).isBetween(storedBytes, storedBytes + 64);
   }
 
   @Test
