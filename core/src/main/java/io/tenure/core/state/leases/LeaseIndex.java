@@ -56,11 +56,15 @@ public sealed class LeaseIndex permits LeaseTable {
     return lease;
   }
 
-  /** Like {@link #findLease} for each id. In this short loop their cache misses overlap. */
+  /** Like {@link #findLease} for each id. In these short loops their cache misses overlap. */
   public @Nullable Lease[] findLeases(long[] leaseIds) {
     @Nullable Lease[] found = new Lease[leaseIds.length];
     for (int i = 0; i < leaseIds.length; i++) {
-      found[i] = findLease(leaseIds[i]);
+      found[i] = leases.findFirst(computeHash(leaseIds[i]));
+    }
+    for (int i = 0; i < leaseIds.length; i++) {
+      Lease first = found[i];
+      found[i] = first == null || first.id == leaseIds[i] ? first : findLease(leaseIds[i]);
     }
     return found;
   }

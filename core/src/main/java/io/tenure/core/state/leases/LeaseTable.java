@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Changes a {@link LeaseIndex} by effects, and tracks what the store lacks. A serving primary
@@ -129,12 +130,16 @@ public final class LeaseTable extends LeaseIndex {
 
   /**
    * Applies the current effect of a committed record, which changes a lease or a lock, to a table
-   * that does not serve. It may apply the next effect too. {@code account} must not vary.
+   * that does not serve. It may apply following effects too. {@code account} must not vary.
    */
   public void applyCommittedEffect(
       EffectReader effects, long index, long timeMicros, MemoryAccount account) {
     long leaseId = effects.getLeaseId();
     EffectKind kind = effects.getKind();
+    if (kind == EffectKind.LEASE_RENEW && effects.isFollowedBy(kind)) {
+      applyRenewals(effects, index);
+      return;
+    }
     boolean startsHold =
         kind == EffectKind.LEASE_GRANT
             && effects.isFollowedBy(EffectKind.LOCK_GRANT)
@@ -166,6 +171,28 @@ public final class LeaseTable extends LeaseIndex {
           account);
     } else {
       deferredHolds.removeHold(endedSlot);
+    }
+  }
+
+  /** Finds several leases before it changes any, so that their cache misses overlap. */
+  private void applyRenewals(EffectReader effects, long index) {
+    long[] leaseIds = new long[MAX_PREFETCHED_CHANGES];
+    long[] deadlines = new long[MAX_PREFETCHED_CHANGES];
+    int count = 0;
+    do {
+      deferredHolds.enterHold(effects.getLeaseId());
+      leaseIds[count] = effects.getLeaseId();
+      deadlines[count++] = effects.getDeadlineMicros();
+    } while (count < leaseIds.length
+        && effects.isFollowedBy(EffectKind.LEASE_RENEW)
+        && effects.readNext());
+    @Nullable Lease[] leases = findLeases(Arrays.copyOf(leaseIds, count));
+    for (int i = 0; i < count; i++) {
+      updateLease(
+          leases[i] != null ? leases[i] : getLease(leaseIds[i]),
+          deadlines[i],
+          index,
+          /* revoked= */ false);
     }
   }
 
@@ -226,32 +253,38 @@ public final class LeaseTable extends LeaseIndex {
       return;
     }
     Lease lease = findLease(change.leaseId());
-    Action action = lease == null ? Action.ADD : Action.UPDATE;
-    if (lease == null) {
-      boolean shared = change.owner().equals(lastOwner);
-      lastOwner = shared ? lastOwner : change.owner();
-      boolean addressShared = change.address().equals(lastAddress);
-      lastAddress = addressShared ? lastAddress : change.address();
-      lease =
-          new Lease(
-              change,
-              computeHash(change.leaseId()),
-              lastOwner,
-              lastAddress,
-              MetadataRow.estimateTextBytes(lastOwner, shared)
-                  + MetadataRow.estimateTextBytes(lastAddress, addressShared),
-              account);
-      lease.deadlineIndex = index;
-      linkRow(lease);
-    } else {
-      boolean revoked = change.kind() == EffectKind.LEASE_REVOKE;
-      lease.revoked = revoked;
-      setDeadline(lease, change.deadlineMicros(), revoked ? lease.deadlineIndex : index);
+    if (lease != null) {
+      updateLease(lease, change.deadlineMicros(), index, change.kind() == EffectKind.LEASE_REVOKE);
+      return;
     }
-    deadlineLimitMicros = Math.max(deadlineLimitMicros, change.deadlineMicros() + 1);
+    boolean shared = change.owner().equals(lastOwner);
+    lastOwner = shared ? lastOwner : change.owner();
+    boolean addressShared = change.address().equals(lastAddress);
+    lastAddress = addressShared ? lastAddress : change.address();
+    lease =
+        new Lease(
+            change,
+            computeHash(change.leaseId()),
+            lastOwner,
+            lastAddress,
+            MetadataRow.estimateTextBytes(lastOwner, shared)
+                + MetadataRow.estimateTextBytes(lastAddress, addressShared),
+            account);
+    lease.deadlineIndex = index;
+    linkRow(lease);
+    recordLeaseChange(lease, Action.ADD, index);
+  }
+
+  private void updateLease(Lease lease, long deadlineMicros, long index, boolean revoked) {
+    lease.revoked = revoked;
+    setDeadline(lease, deadlineMicros, revoked ? lease.deadlineIndex : index);
+    recordLeaseChange(lease, Action.UPDATE, index);
+  }
+
+  private void recordLeaseChange(Lease lease, Action action, long index) {
+    deadlineLimitMicros = Math.max(deadlineLimitMicros, lease.deadlineMicros + 1);
     recordChange(
-        new Change(
-            index, action, lease, change.deadlineMicros(), lease.deadlineIndex, lease.revoked));
+        new Change(index, action, lease, lease.deadlineMicros, lease.deadlineIndex, lease.revoked));
   }
 
   private void applyLockChange(Effect.LockChange change, long index, MemoryAccount account) {
