@@ -15,6 +15,7 @@ import java.util.concurrent.Callable;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
  * Runs the archive's jobs one at a time and in rotation: archive a segment, write prepended
@@ -26,6 +27,12 @@ import java.util.function.Function;
  */
 final class Archiver {
   private static final long MAX_SCRUB_BYTES_PER_TICK = 8 << 20;
+
+  /** A slice takes about 0.2 ms. */
+  private static final int MAX_LOGS_PER_SLICE = 128;
+
+  /** The small segments of tests and of the simulator have slices too. */
+  private static final int SEGMENT_BYTES_PER_SLICED_LOG = 4096;
 
   private final NodeContext context;
   private final LogDirectory directory;
@@ -40,6 +47,7 @@ final class Archiver {
   private final BlockRepairs repairs;
   private final KeepRequests keepRequests;
   private final Worker worker;
+  private final int logsPerSlice;
 
   /** Each starts its job and returns true, or returns false if there is nothing to do. */
   private final List<BooleanSupplier> jobs =
@@ -70,6 +78,18 @@ final class Archiver {
       long nowMicros,
       RecordLocations records) {}
 
+  /** The files that a job has written, and each partition's blocks in the order of the files. */
+  private record Output(
+      List<ArchiveWriter.WrittenFile> files, Map<Integer, List<ArchiveBlock>> blocksByPartition) {
+    Output(List<ArchiveWriter.WrittenFile> files) {
+      this(
+          files,
+          files.stream()
+              .flatMap(written -> written.blocks().stream())
+              .collect(Collectors.groupingBy(ArchiveBlock::partition)));
+    }
+  }
+
   Archiver(
       NodeContext context,
       Recovery recovery,
@@ -93,6 +113,11 @@ final class Archiver {
     this.repairs = repairs;
     this.keepRequests = keepRequests;
     this.worker = context.workers().createWorker("archive-write");
+    this.logsPerSlice =
+        Math.clamp(
+            context.settings().journalSegmentBytes / SEGMENT_BYTES_PER_SLICED_LOG,
+            1,
+            MAX_LOGS_PER_SLICE);
     if (!retention.getFilesById().isEmpty()) {
       lastFileId = retention.getFilesById().lastKey();
       // A random start covers every file of a node that restarts often.
@@ -154,25 +179,46 @@ final class Archiver {
     }
     JournalSegment segment = journal.getOldestSegment();
     List<SegmentPart> parts = new ArrayList<>();
-    for (PartitionLog log : table.getLogs()) {
-      int count = log.journalRecords.countBefore(segment.getEndPosition());
-      if (count > 0) {
-        parts.add(
-            new SegmentPart(
-                log.partition,
-                log.resetCount,
-                log.archiveIndex.getChainLocation(),
-                log.getTimeMicros(context.loop().getNanos()),
-                log.journalRecords.copyRange(0, count)));
-      }
+    visitLogs(
+        0,
+        log -> {
+          int count = log.journalRecords.countBefore(segment.getEndPosition());
+          if (count > 0) {
+            parts.add(
+                new SegmentPart(
+                    log.partition,
+                    log.resetCount,
+                    log.archiveIndex.getChainLocation(),
+                    log.getTimeMicros(context.loop().getNanos()),
+                    log.journalRecords.copyRange(0, count)));
+          }
+        },
+        () -> writeSegment(segment, parts));
+    return true;
+  }
+
+  /** Visits the logs from {@code fromIndex} on, one slice in each iteration of the loop. */
+  private void visitLogs(int fromIndex, Consumer<PartitionLog> visitor, Runnable onDone) {
+    List<PartitionLog> logs = table.getLogs();
+    int toIndex = Math.min(logs.size(), fromIndex + logsPerSlice);
+    logs.subList(fromIndex, toIndex).forEach(visitor);
+    if (toIndex < logs.size()) {
+      context.loop().execute(() -> visitLogs(toIndex, visitor, onDone));
+    } else {
+      onDone.run();
     }
+  }
+
+  private void writeSegment(JournalSegment segment, List<SegmentPart> parts) {
     if (parts.isEmpty()) {
-      context.loop().execute(() -> releaseSegment(segment));
+      context.loop().execute(() -> releaseSegment(segment, Map.of()));
     } else {
       writeFiles(
-          false, () -> readSegment(segment, parts), () -> releaseSegment(segment), this::abortJob);
+          false,
+          () -> readSegment(segment, parts),
+          output -> releaseSegment(segment, output.blocksByPartition()),
+          this::abortJob);
     }
-    return true;
   }
 
   private List<RecordRun> readSegment(JournalSegment segment, List<SegmentPart> parts)
@@ -191,13 +237,24 @@ final class Archiver {
         .toList();
   }
 
-  private void releaseSegment(JournalSegment segment) {
-    table.getLogs().forEach(log -> log.markArchived(segment.getEndPosition()));
-    journal.removeOldestSegment();
-    saveManifest(
+  /** To a log that waits for its slice, the files are still being written. */
+  private void releaseSegment(
+      JournalSegment segment, Map<Integer, List<ArchiveBlock>> blocksByPartition) {
+    visitLogs(
+        0,
+        log -> {
+          for (ArchiveBlock block : blocksByPartition.getOrDefault(log.partition, List.of())) {
+            log.indexBlock(block, log.archiveIndex, /* prepended= */ false);
+          }
+          log.markArchived(segment.getEndPosition());
+        },
         () -> {
-          reader.awaitReads(() -> journal.recycleSegment(segment));
-          finishJob();
+          journal.removeOldestSegment();
+          saveManifest(
+              () -> {
+                reader.awaitReads(() -> journal.recycleSegment(segment));
+                finishJob();
+              });
         });
   }
 
@@ -214,7 +271,8 @@ final class Archiver {
     writeFiles(
         true,
         () -> runs,
-        () -> {
+        output -> {
+          output.files().forEach(written -> table.indexBlocks(written.file(), written.blocks()));
           history.completeFlush(chunks);
           saveManifest(
               () -> {
@@ -244,7 +302,7 @@ final class Archiver {
   private void writeFiles(
       boolean prepended,
       Callable<List<RecordRun>> runReader,
-      Runnable onIndexed,
+      Consumer<Output> onWritten,
       Runnable onDiskFull) {
     int firstFileId = Math.incrementExact(lastFileId);
     long storeNanos = table.clock.getElapsedNanos(context.loop().getNanos());
@@ -256,21 +314,20 @@ final class Archiver {
         () -> {
           List<List<RecordRun>> contents = splitter.splitRuns(runReader.call());
           // Recovery indexes the files in order of id, so each must adjoin the records before it.
-          return ArchiveWriter.writeFiles(
+          return new Output(ArchiveWriter.writeFiles(
               directory,
               firstFileId,
               prepended,
               storeNanos,
               isUrgent,
-              prepended ? contents.reversed() : contents);
+              prepended ? contents.reversed() : contents));
         },
-        writtenFiles -> {
-          for (ArchiveWriter.WrittenFile written : writtenFiles) {
+        output -> {
+          for (ArchiveWriter.WrittenFile written : output.files()) {
             lastFileId = written.file().id();
             retention.addFile(written.file());
-            table.indexBlocks(written.file(), written.blocks());
           }
-          onIndexed.run();
+          onWritten.accept(output);
         },
         onDiskFull);
   }

@@ -2,12 +2,11 @@ package io.tenure.storage.log;
 
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.NavigableSet;
-import java.util.TreeMap;
-import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * The primary epoch of each archived index of one log. An epoch and an index identify a record, so
@@ -20,50 +19,91 @@ final class EpochRanges {
   /** The indexes from {@code firstIndex} to {@code lastIndex} inclusive. */
   record Range(long firstIndex, long lastIndex) {}
 
-  private final NavigableMap<Long, Long> epochsByFirstIndex = new TreeMap<>();
+  /**
+   * The first index and the epoch of each range, in ascending order. It is one array because the
+   * event loop reads it for every log at each manifest.
+   */
+  private long[] pairs = {};
 
   /** {@code toIndex} is inclusive, and below {@link Long#MAX_VALUE}. */
   void setEpoch(long fromIndex, long toIndex, long epoch) {
     long nextEpoch = getEpoch(toIndex + 1);
-    epochsByFirstIndex.subMap(fromIndex, true, toIndex + 1, true).clear();
-    if (getEpoch(fromIndex) != epoch) {
-      epochsByFirstIndex.put(fromIndex, epoch);
+    int length = 2 * countRangesUpTo(fromIndex - 1);
+    int laterOffset = 2 * countRangesUpTo(toIndex + 1);
+    long[] updated = Arrays.copyOf(pairs, pairs.length + 4);
+    if (getEpoch(fromIndex - 1) != epoch) {
+      updated[length++] = fromIndex;
+      updated[length++] = epoch;
     }
     if (nextEpoch != epoch) {
-      epochsByFirstIndex.put(toIndex + 1, nextEpoch);
+      updated[length++] = toIndex + 1;
+      updated[length++] = nextEpoch;
     }
+    System.arraycopy(pairs, laterOffset, updated, length, pairs.length - laterOffset);
+    length += pairs.length - laterOffset;
+    // Mostly only an index moves, and the array stays near its log in the heap.
+    if (length != pairs.length) {
+      pairs = new long[length];
+    }
+    System.arraycopy(updated, 0, pairs, 0, length);
   }
 
   /** Returns the ranges in which {@code other} has another epoch, in ascending order. */
   List<Range> listDifferences(EpochRanges other) {
-    NavigableSet<Long> boundaries = new TreeSet<>(epochsByFirstIndex.keySet());
-    boundaries.addAll(other.epochsByFirstIndex.keySet());
+    long[] boundaries =
+        LongStream.concat(streamFirstIndexes(), other.streamFirstIndexes())
+            .sorted()
+            .distinct()
+            .toArray();
+    List<Range> differences = new ArrayList<>();
     // Both have NO_EPOCH from the last boundary on.
-    return boundaries.stream()
-        .filter(index -> getEpoch(index) != other.getEpoch(index))
-        .map(index -> new Range(index, boundaries.tailSet(index, false).first() - 1))
-        .toList();
-  }
-
-  private long getEpoch(long index) {
-    Map.Entry<Long, Long> entry = epochsByFirstIndex.floorEntry(index);
-    return entry == null ? NO_EPOCH : entry.getValue();
+    for (int i = 0; i < boundaries.length - 1; i++) {
+      if (getEpoch(boundaries[i]) != other.getEpoch(boundaries[i])) {
+        differences.add(new Range(boundaries[i], boundaries[i + 1] - 1));
+      }
+    }
+    return differences;
   }
 
   void encode(ByteWriter writer) {
-    writer.writeVarInt(epochsByFirstIndex.size());
-    epochsByFirstIndex.forEach(
-        (firstIndex, epoch) -> {
-          writer.writeVarLong(firstIndex);
-          writer.writeVarLong(epoch - NO_EPOCH);
-        });
+    writer.writeVarInt(pairs.length / 2);
+    for (int offset = 0; offset < pairs.length; offset += 2) {
+      writer.writeVarLong(pairs[offset]);
+      writer.writeVarLong(pairs[offset + 1] - NO_EPOCH);
+    }
   }
 
   static EpochRanges decode(ByteReader reader) {
-    EpochRanges ranges = new EpochRanges();
+    LongStream.Builder values = LongStream.builder();
     for (int count = reader.readVarInt(); count > 0; count--) {
-      ranges.epochsByFirstIndex.put(reader.readVarLong(), reader.readVarLong() + NO_EPOCH);
+      values.add(reader.readVarLong()).add(reader.readVarLong() + NO_EPOCH);
     }
+    EpochRanges ranges = new EpochRanges();
+    ranges.pairs = values.build().toArray();
     return ranges;
+  }
+
+  private LongStream streamFirstIndexes() {
+    return IntStream.range(0, pairs.length / 2).mapToLong(i -> pairs[2 * i]);
+  }
+
+  private long getEpoch(long index) {
+    int count = countRangesUpTo(index);
+    return count == 0 ? NO_EPOCH : pairs[2 * count - 1];
+  }
+
+  /** Returns the number of ranges that start at or before {@code index}. */
+  private int countRangesUpTo(long index) {
+    int low = 0;
+    int high = pairs.length / 2;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (pairs[2 * middle] <= index) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
   }
 }

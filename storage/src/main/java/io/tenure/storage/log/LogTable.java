@@ -86,9 +86,7 @@ final class LogTable {
       Function<PartitionLog, ArchiveIndex> indexSelector) {
     for (ArchiveBlock block : file.prepended() ? blocks.reversed() : blocks) {
       PartitionLog log = getLog(block.partition());
-      if (log.resetCount == block.resetCount()) {
-        indexSelector.apply(log).addBlock(block, file.prepended());
-      }
+      log.indexBlock(block, indexSelector.apply(log), file.prepended());
     }
   }
 

@@ -159,6 +159,13 @@ final class PartitionLog {
     return journalGaps.toOffset(archivedIndex, index);
   }
 
+  /** Adds {@code block} to {@code index}, unless this log was reset since it was written. */
+  void indexBlock(ArchiveBlock block, ArchiveIndex index, boolean prepended) {
+    if (resetCount == block.resetCount()) {
+      index.addBlock(block, prepended);
+    }
+  }
+
   /** Returns the last extent that needs {@code block}, or null. */
   ArchiveIndex.@Nullable Extent findDependentExtent(ArchiveBlock block) {
     return resetCount == block.resetCount() ? archiveIndex.findDependentExtent(block) : null;
