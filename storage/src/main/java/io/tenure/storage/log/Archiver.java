@@ -314,13 +314,14 @@ final class Archiver {
         () -> {
           List<List<RecordRun>> contents = splitter.splitRuns(runReader.call());
           // Recovery indexes the files in order of id, so each must adjoin the records before it.
-          return new Output(ArchiveWriter.writeFiles(
-              directory,
-              firstFileId,
-              prepended,
-              storeNanos,
-              isUrgent,
-              prepended ? contents.reversed() : contents));
+          return new Output(
+              ArchiveWriter.writeFiles(
+                  directory,
+                  firstFileId,
+                  prepended,
+                  storeNanos,
+                  isUrgent,
+                  prepended ? contents.reversed() : contents));
         },
         output -> {
           for (ArchiveWriter.WrittenFile written : output.files()) {
