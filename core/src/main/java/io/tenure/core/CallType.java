@@ -27,7 +27,7 @@ public enum CallType {
       case Mutation _ -> WRITE;
       case Operation.Transaction transaction -> classifyTransaction(transaction);
       case Operation.Scan _, Operation.ListLocks _ -> SCAN;
-      case Operation.RenewLease _ -> RENEW;
+      case Operation.Renewal _ -> RENEW;
       case Operation.ClaimNext _ -> CLAIM;
       default -> OTHER;
     };
