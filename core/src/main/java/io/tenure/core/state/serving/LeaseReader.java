@@ -49,7 +49,7 @@ final class LeaseReader {
   boolean hasCurrentGrant(byte[] lockName, long token) {
     Claim grant = state.leases.findGrant(lockName, token);
     return grant != null
-        && grant.lease.deadlineMicros > state.readClock()
+        && state.leases.getDueMicros(grant.lease) > state.readClock()
         && isCommittedAndLive(grant);
   }
 
