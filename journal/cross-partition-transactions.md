@@ -30,9 +30,8 @@ A transaction took the keys of one partition. Moving an order between two lines,
 
 ## Found by tests
 
-- Steps failed for good while the direct link between two primaries was cut, since the relay accepted only gets. It now accepts steps.
+- The relay that bypasses a failed link between two nodes accepted only gets, and refused the steps of transactions.
 - The simulator's total was wrong when it scanned keys with TTLs. That was the workload's error: a scan may omit a key that is due, before its expiry is logged. It gets such keys now.
-- The first fenced workload rarely reached T8, so `OvertakenWriteTest` and `CrossPartitionCommitTest` script those orders.
 - Of 34 broken variants, the history checker alone catches at most three. The others need the simulator's view of the logs, or a scripted schedule.
 
 ## Figures

@@ -13,7 +13,7 @@ A backup copies each partition at its own instant, and a restore point cuts each
 | Copy intents and decisions, and resolve them during the restore | The first design, and model-checked. Rejected: a backup reads scans and the feed, and a restore writes keys through the client. It would have needed an export and an import of internal state, and a second implementation of T4 |
 | Markers in the feed, and a cut that is closed under dependencies | Chosen. A commit's changes are in the feed already, so the restore takes the commits of the decisions in its cut, even beyond the cut |
 
-The model of copies was rewritten for the chosen rule before the code. It has a counterexample for each of five simplifications, in `verification/models/transactions/counterexamples.txt`:
+The model of copies was rewritten for the chosen rule. It has a counterexample for each of five simplifications, in `verification/models/transactions/counterexamples.txt`:
 
 | Simplification | Why a restore has a partial transaction |
 | --- | --- |

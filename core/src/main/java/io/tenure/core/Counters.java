@@ -52,6 +52,12 @@ public final class Counters {
      */
     GRANT_CHECK_FAILURES,
     RETRIES_DEDUPLICATED,
+    /** Transactions across partitions that this node has decided to commit. */
+    TRANSACTION_DECISIONS,
+    /** Prepared parts that were dropped after a conflict, a refusal, a failover or a read. */
+    INTENTS_ABORTED,
+    /** Waits for an intent that ended with a refusal. */
+    INTENT_WAIT_TIMEOUTS,
     FEED_FRAMES_ENCODED,
     FEED_BYTES_SENT,
     FEED_BACKLOG_READS,

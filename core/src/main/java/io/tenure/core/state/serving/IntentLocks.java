@@ -1,5 +1,6 @@
 package io.tenure.core.state.serving;
 
+import io.tenure.core.Counters;
 import io.tenure.core.state.format.Key;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.Keys;
@@ -97,6 +98,7 @@ final class IntentLocks {
   }
 
   private final EventLoop loop;
+  private final Counters counters;
   private final Map<Key, KeyQueue> queuesByKey = new HashMap<>(0);
 
   /** Oldest first. */
@@ -112,8 +114,9 @@ final class IntentLocks {
   private boolean reviewScheduled;
   private boolean stopped;
 
-  IntentLocks(EventLoop loop) {
+  IntentLocks(EventLoop loop, Counters counters) {
     this.loop = loop;
+    this.counters = counters;
   }
 
   /** Returns the keys that {@code operation} locks, each with whether it is exclusive. */
@@ -372,6 +375,7 @@ final class IntentLocks {
 
   /** The refusal names no key, because the caller may have no permission for that. */
   private void refuseWait(Wait wait, List<Lock> blockers) {
+    counters.increment(Counters.Event.INTENT_WAIT_TIMEOUTS);
     wait.intents.forEach(intent -> intent.readers.remove(wait));
     if (wait.lock != null) {
       releaseLock(wait.lock);

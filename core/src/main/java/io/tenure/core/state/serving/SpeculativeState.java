@@ -129,7 +129,7 @@ final class SpeculativeState {
     this.committed = committed;
     this.log = log;
     this.leases = committed.leases;
-    this.intents = new IntentLocks(loop);
+    this.intents = new IntentLocks(loop, resources.counters);
   }
 
   /**

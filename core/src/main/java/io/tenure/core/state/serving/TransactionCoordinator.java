@@ -1,5 +1,6 @@
 package io.tenure.core.state.serving;
 
+import io.tenure.core.Counters;
 import io.tenure.core.state.ClientCall;
 import io.tenure.core.state.committed.StateResources;
 import io.tenure.core.state.format.Key;
@@ -315,6 +316,7 @@ final class TransactionCoordinator {
             .toList();
     attempt.decision = new TransactionEntry.Decision(attempt.id, changedPartitions, intents);
     attempt.decisionIndex = state.getNextIndex();
+    home.resources.counters.increment(Counters.Event.TRANSACTION_DECISIONS);
     state.setCaller(call.getCaller());
     home.evaluator.applyMutations(part.mutations(), call);
     state.setTransactionEntry(attempt.decision);

@@ -1,5 +1,6 @@
 package io.tenure.core.state.serving;
 
+import io.tenure.core.Counters;
 import io.tenure.core.admission.Caller;
 import io.tenure.core.admission.MemoryAccount;
 import io.tenure.core.state.ClientCall;
@@ -305,6 +306,7 @@ final class TransactionParticipant {
     }
     part.resolving = true;
     if (decisionIndex == 0) {
+      resources.counters.increment(Counters.Event.INTENTS_ABORTED);
       state.readClock();
       appendResolution(part, new TransactionEntry.Abort(part.prepareIndex));
       return;

@@ -18,6 +18,7 @@ import io.tenure.client.Transaction;
 import io.tenure.client.TransactionResult;
 import io.tenure.client.UnavailableException;
 import io.tenure.client.WatchOptions;
+import io.tenure.core.Counters;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.request.Response;
 import io.tenure.protocol.request.Result;
@@ -188,6 +189,9 @@ class IntentWaitTest extends CrossPartitionScenario {
             refusal ->
                 assertThat(refusal.toString()).contains("home partitions are [" + home + "]"));
     awaitSuccess(shortTimeoutClient.putAsync(prefix + "unrelated", "a"));
+    assertThat(cluster.getCount(Counters.Event.INTENT_WAIT_TIMEOUTS))
+        .isGreaterThanOrEqualTo(refusals.size());
+    assertThat(cluster.getCount(Counters.Event.TRANSACTION_DECISIONS)).isEqualTo(1);
   }
 
   @Test
