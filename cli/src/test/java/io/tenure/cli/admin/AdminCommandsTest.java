@@ -22,10 +22,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -277,6 +279,44 @@ final class AdminCommandsTest {
     assertThat(runJsonCommand("put key new-value --if-absent").get("version").asLong())
         .isGreaterThan(version + (1L << 39));
     assertOutput("partition recover --all --timeout 30s", ExitCodes.SUCCESS, "no partition needs");
+  }
+
+  @Test
+  void listsTransactionsThatLostPartInForcedRecovery() throws Exception {
+    startCluster(4, 8);
+    Map<Boolean, List<String>> keysBySurvival = new HashMap<>();
+    for (long number : new SplittableRandom(1).longs(40, 0, Long.MAX_VALUE).toArray()) {
+      String key = "key-" + number;
+      String members = runJsonCommand("partition show " + key).get("in_sync").toString();
+      keysBySurvival.computeIfAbsent(members.contains("node-3"), _ -> new ArrayList<>()).add(key);
+    }
+    List<String> keptKeys = keysBySurvival.get(true);
+    String lostKey = keysBySurvival.get(false).getFirst();
+    String write = "txn --put %s value --put %s value";
+    List<String> expectedIds = new ArrayList<>();
+    for (String key : keptKeys) {
+      runJsonCommand(write.formatted(key, "{" + keptKeys.getLast() + "}/other"));
+      expectedIds.add(runJsonCommand(write.formatted(key, lostKey)).get("transaction_id").asText());
+      runJsonCommand("get " + key);
+    }
+    runJsonCommand("get " + lostKey);
+    stopNodesAndRemoveDirectories(0, 1, 2);
+    startNodes();
+    awaitStatus("restart a node on its own data directory");
+    Polling.waitUntil(
+        () -> {
+          runCommand("partition recover --all --accept-data-loss --holders-stopped --timeout 30s");
+          return runCommand("scan --timeout 2s").exitCode() == ExitCodes.SUCCESS;
+        });
+
+    assertOutput("get " + lostKey, ExitCodes.CONDITION_FAILED, "");
+    assertThat(
+            runCommand("partition recover --list-transactions --timeout 30s")
+                .requireExitCode(ExitCodes.SUCCESS)
+                .output()
+                .lines()
+                .map(line -> line.split(" ", 3)[1]))
+        .containsExactlyInAnyOrderElementsOf(expectedIds);
   }
 
   /** The renames have the effect of a mount. No other node runs, so this one writes no state. */

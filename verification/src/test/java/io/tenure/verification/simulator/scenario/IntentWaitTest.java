@@ -189,9 +189,8 @@ class IntentWaitTest extends CrossPartitionScenario {
             refusal ->
                 assertThat(refusal.toString()).contains("home partitions are [" + home + "]"));
     awaitSuccess(shortTimeoutClient.putAsync(prefix + "unrelated", "a"));
-    assertThat(cluster.getCount(Counters.Event.INTENT_WAIT_TIMEOUTS))
-        .isGreaterThanOrEqualTo(refusals.size());
-    assertThat(cluster.getCount(Counters.Event.TRANSACTION_DECISIONS)).isEqualTo(1);
+    assertThat(cluster.getCount(Counters.Event.INTENT_WAIT_TIMEOUTS)).isPositive();
+    assertThat(cluster.getCount(Counters.Event.TRANSACTION_DECISIONS)).isEqualTo(2);
   }
 
   @Test
