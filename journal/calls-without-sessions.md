@@ -46,4 +46,6 @@ After 500 ms of silence the gateway rejects starts.
 | Attempt | Result |
 | --- | --- |
 | Each new link began the load shedder's warm-up of 10 s, as a new connection does | `SmallCallersTest`: no call was shed before the first handover, which prolonged the warm-up, and the p50 was 6.4 s instead of 0.7. The warm-up now counts from the client's last socket |
+| A started channel was ready at once, so each call that was sent again marked it as down | After 2 s of silence, 8 calls made 315 attempts, and more made a livelock. One random seed in 100 found it, after 120 had passed |
+| Each client watched a stalled partition itself, now with a start, a keep and a close for each secondary | At five times the capacity of three simulated nodes, these were half of all frames. Goodput fell to 0 and all 30 leases were lost in two seeds of two, which had held with handshakes. With `SharedRouteWatches`, four seeds held at 1,800 calls a second (`OverloadOnsetTest`) |
 | Rejecting starts after 200 ms of silence | An overloaded node is silent for that long, and each rejection cost it a handshake |

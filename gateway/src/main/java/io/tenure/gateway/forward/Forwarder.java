@@ -40,6 +40,7 @@ public final class Forwarder {
   private final NodeConnections nodes;
   private final MapCache maps;
   private final NodeClockCache clocks;
+  private final SharedRouteWatches routeWatches;
   private final CredentialTable credentials;
   private final MemoryBudget memory;
   private final boolean insideNode;
@@ -74,6 +75,7 @@ public final class Forwarder {
     this.nodes = nodes;
     this.maps = new MapCache(map);
     this.clocks = new NodeClockCache(loop, nodes, map);
+    this.routeWatches = new SharedRouteWatches(loop, nodes, map);
     this.credentials = new CredentialTable(loop, nodes);
     this.memory = memory;
     this.insideNode = insideNode;
@@ -176,6 +178,10 @@ public final class Forwarder {
     return clocks;
   }
 
+  SharedRouteWatches getRouteWatches() {
+    return routeWatches;
+  }
+
   SharedWatches getWatches() {
     return watches;
   }
@@ -247,13 +253,14 @@ public final class Forwarder {
 
     List.copyOf(chargedSessions).forEach(WorkerSession::updateCharge);
     maps.answerRequests();
+    routeWatches.handleTick();
     if (clientCount > 0 && !insideNode) {
       clocks.refreshIfDue();
     }
     if (++tickCount % RENEWAL_CHECK_TICKS == 0) {
       credentials.requestRenewals();
     }
-    if (!callers.isEmpty()) {
+    if (!callers.isEmpty() || !routeWatches.isEmpty()) {
       scheduleTick();
     }
   }

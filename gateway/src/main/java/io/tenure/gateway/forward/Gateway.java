@@ -131,5 +131,6 @@ public final class Gateway {
       clusterId.complete(mapClusterId);
     }
     forwarder.getMaps().answerRequests();
+    forwarder.getRouteWatches().answerFromMap();
   }
 }

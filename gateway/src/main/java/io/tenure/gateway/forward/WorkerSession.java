@@ -1,5 +1,6 @@
 package io.tenure.gateway.forward;
 
+import io.tenure.protocol.map.RouteWatch;
 import io.tenure.core.admission.Admission;
 import io.tenure.core.admission.MemoryAccount;
 import io.tenure.core.manager.ClusterSettings;
@@ -82,6 +83,8 @@ final class WorkerSession extends CallerConnection {
         case FrameTypes.CHANNEL_OPEN -> openChannel(ChannelOpen.decode(body));
         case FrameTypes.CHANNEL_START -> startChannel(ChannelStart.decode(body));
         case FrameTypes.NODE_CLOCKS_REQUEST -> sendClocks();
+        case FrameTypes.ROUTE_WATCH ->
+            forwarder.getRouteWatches().addWatch(connection, RouteWatch.decode(body));
         case FrameTypes.MAP_REQUEST -> handleMapRequest(MapRequest.decode(body));
         case FrameTypes.CLOCK_PROBE ->
             connection.send(

@@ -1,5 +1,6 @@
 package io.tenure.protocol.map;
 
+import java.util.concurrent.TimeUnit;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * primaryEpoch}. It replaces the connection's earlier watch of that partition.
  */
 public record RouteWatch(int partition, long primaryEpoch) implements Message {
+  /** For how long a gateway keeps a watch that was sent outside a channel. */
+  public static final long GATEWAY_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   @Override
   public int getType() {
     return FrameTypes.ROUTE_WATCH;

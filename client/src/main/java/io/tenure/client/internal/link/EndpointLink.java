@@ -1,5 +1,9 @@
 package io.tenure.client.internal.link;
 
+import java.util.Map;
+import java.util.HashMap;
+import io.tenure.protocol.map.RouteWatch;
+import io.tenure.protocol.map.RouteNotice;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.Role;
@@ -22,6 +26,11 @@ public final class EndpointLink extends Link {
   private final @Nullable GatewayConnector owner;
   private Role role;
   private @Nullable Multiplexer multiplexer;
+  private Map<Integer, RouteWatch> watchesByPartition = Map.of();
+
+  /** When the watches are sent again if they are still needed, well before the gateway ends them. */
+  private long watchEndNanos;
+
   private boolean draining;
 
   EndpointLink(NodeLinks pool, Address address, Role role, @Nullable GatewayConnector owner) {
@@ -38,6 +47,27 @@ public final class EndpointLink extends Link {
   /** Returns whether the peer has asked its clients to move. */
   boolean isDraining() {
     return draining;
+  }
+
+  /** Returns whether the peer is a gateway that watches the replicas for its clients. */
+  public boolean canWatchRoutes() {
+    return multiplexer != null && OnDemandLinks.isSupported(getWelcome());
+  }
+
+  /** Sends {@code watch} unless it is pending. It needs {@link #canWatchRoutes}. */
+  public void watchRoute(RouteWatch watch, long nowNanos) {
+    if (nowNanos >= watchEndNanos) {
+      watchEndNanos = nowNanos + RouteWatch.GATEWAY_LIFETIME_NANOS / 2;
+      watchesByPartition = new HashMap<>();
+    }
+    if (!watch.equals(watchesByPartition.put(watch.partition(), watch))) {
+      sendFrame(watch);
+    }
+  }
+
+  public boolean isWatching(RouteWatch watch) {
+    return loop.getNanos() < watchEndNanos
+        && watch.equals(watchesByPartition.get(watch.partition()));
   }
 
   @Override
@@ -89,6 +119,12 @@ public final class EndpointLink extends Link {
       if (owner != null) {
         owner.handleStateChange(this);
       }
+    } else if (type == FrameTypes.ROUTE_NOTICE) {
+      RouteNotice notice = RouteNotice.decode(body);
+      if (watchesByPartition.containsKey(notice.config().partition())) {
+        watchesByPartition.remove(notice.config().partition());
+        pool.getListener().onRouteNotice(notice);
+      }
     } else if (type == FrameTypes.NODE_CLOCKS) {
       pool.getOnDemandLinks().addSamples(NodeClocks.decode(body));
     } else if (multiplexer == null || !multiplexer.handleFrame(type, body)) {
@@ -100,6 +136,7 @@ public final class EndpointLink extends Link {
   void handleDisconnect() {
     multiplexer = null;
     draining = false;
+    watchEndNanos = 0;
     if (owner != null) {
       owner.handleDisconnect(this);
     }

@@ -147,7 +147,7 @@ public final class NodeLinks {
   }
 
   /** Returns the link to the current gateway, or null for a direct client. */
-  public @Nullable Link findGatewayLink() {
+  public @Nullable EndpointLink findGatewayLink() {
     return gateway == null ? null : gateway.getCurrent();
   }
 

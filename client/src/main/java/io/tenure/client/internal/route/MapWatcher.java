@@ -1,5 +1,6 @@
 package io.tenure.client.internal.route;
 
+import io.tenure.client.internal.link.EndpointLink;
 import io.tenure.client.internal.link.DelayEstimator;
 import io.tenure.client.internal.link.Link;
 import io.tenure.client.internal.link.NodeLink;
@@ -71,10 +72,16 @@ public final class MapWatcher {
 
   /**
    * Watches the partition at its secondaries, which learn of a promotion first, and polls another
-   * node if they are suspected too.
+   * node if they are suspected too. A gateway does both for its clients.
    */
   public void watchPartition(int partition, long nowNanos) {
     RouteWatch watch = createWatch(partition);
+    EndpointLink gateway = links.findGatewayLink();
+    if (gateway != null && gateway.canWatchRoutes()) {
+      gateway.watchRoute(watch, nowNanos);
+      polledLinks.add(gateway);
+      return;
+    }
     boolean watched = false;
     for (int nodeId : routes.getSecondaries(partition)) {
       Address address = routes.findAddress(nodeId);
@@ -90,9 +97,13 @@ public final class MapWatcher {
     }
   }
 
-  /** Returns whether a secondary has the partition's watch already. */
+  /** Returns whether the gateway or a secondary has the partition's watch already. */
   public boolean isWatching(int partition) {
     RouteWatch watch = createWatch(partition);
+    EndpointLink gateway = links.findGatewayLink();
+    if (gateway != null && gateway.isWatching(watch)) {
+      return true;
+    }
     for (int nodeId : routes.getSecondaries(partition)) {
       NodeLink link = links.findLink(nodeId);
       if (link != null && link.isWatching(watch)) {

@@ -129,6 +129,21 @@ class SingleCallTest extends GatewayScenario {
   }
 
   @Test
+  void watchesAStalledPartitionOnceForAllClients() {
+    List<SimulatedClient> hosts =
+        IntStream.range(0, WORKER_COUNT).mapToObj(_ -> connectWorker(List.of(gateway))).toList();
+    FrameRules.Rule watches = rules.countFrames(selectEnvelopes(gateway, FrameTypes.ROUTE_WATCH));
+    primary.pause();
+
+    List<CompletableFuture<Long>> puts =
+        hosts.stream().map(client -> client.getApi().putAsync("key", "value")).toList();
+    cluster.runUntil(() -> puts.stream().allMatch(CompletableFuture::isDone), ofSeconds(1));
+
+    assertThat(puts).noneMatch(CompletableFuture::isCompletedExceptionally);
+    assertThat(watches.getMatchCount()).isBetween(1, cluster.getNodes().size());
+  }
+
+  @Test
   void chargesTheLocksOfAllSingleCallsToOneShare() {
     MemoryBudget memory = primary.getAdmission().memory();
     var other = memory.createCaller("other", 0).retained();

@@ -20,36 +20,14 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Many clients with few calls each overload a node through a gateway. */
-class SmallCallersTest {
-  private static final int CLIENT_COUNT = 150;
-
-  /** About what the primary completes per second, at 1 ms for each frame, task and timer. */
-  private static final int CAPACITY = 800;
-
-  private final SimulatedCluster cluster =
-      SimulatedCluster.startCluster(1, spec -> spec.gatewayCount = 1);
-  private final SplittableRandom random = new SplittableRandom(1);
-  private final List<TenureClient> clients =
-      Stream.generate(() -> cluster.startClient(cluster.createClientOptions(cluster.getGateways())))
-          .map(client -> cluster.awaitResult(client.getConnection()))
-          .limit(CLIENT_COUNT)
-          .toList();
-  private final List<Duration> latencies = new ArrayList<>();
-  private int failureCount;
+/** One primary is overloaded, and its peers are idle. */
+class SmallCallersTest extends SmallCallersScenario {
+  SmallCallersTest() {
+    super(1);
+  }
 
   @Test
   void keepsGoodputLatencyAndLeasesAtFourTimesTheCapacity() {
-    List<Lock> locks =
-        IntStream.range(0, 30)
-            .mapToObj(
-                index ->
-                    clients.get(index).acquireLockAsync("lock-" + index, LockOptions.defaults()))
-            .map(cluster::awaitResult)
-            .toList();
-    for (SimulatedNode node : cluster.getNodes()) {
-      node.getMachine().setCpu(new SimulatedCpu(cluster.getSimulation(), 1, ofMillis(1)));
-    }
     offerLoad(0.3, ofSeconds(12));
     assertThat(failureCount).isZero();
 
@@ -63,37 +41,5 @@ class SmallCallersTest {
     assertThat(failureCount).isZero();
     assertThat(getLatencyQuantile(0.99)).isLessThan(ofMillis(200));
     assertThat(locks).allMatch(Lock::isHeld);
-  }
-
-  /** Starts calls at {@code load} times {@link #CAPACITY}, and discards the earlier results. */
-  private void offerLoad(double load, Duration duration) {
-    latencies.clear();
-    failureCount = 0;
-    for (long step = 0; step < duration.dividedBy(ofMillis(20)); step++) {
-      for (int count = 0; count < load * CAPACITY / 50; count++) {
-        startCall(clients.get(random.nextInt(CLIENT_COUNT)));
-      }
-      cluster.runFor(ofMillis(20));
-    }
-  }
-
-  private void startCall(TenureClient client) {
-    long startNanos = cluster.getSimulation().getNanos();
-    String key = "key-" + random.nextInt(1000);
-    CompletableFuture<?> call =
-        random.nextInt(4) == 0 ? client.putAsync(key, "value") : client.getAsync(key);
-    var _ =
-        call.whenComplete(
-            (_, failure) -> {
-              if (failure == null) {
-                latencies.add(ofNanos(cluster.getSimulation().getNanos() - startNanos));
-              } else {
-                failureCount++;
-              }
-            });
-  }
-
-  private Duration getLatencyQuantile(double quantile) {
-    return latencies.stream().sorted().toList().get((int) (quantile * (latencies.size() - 1)));
   }
 }

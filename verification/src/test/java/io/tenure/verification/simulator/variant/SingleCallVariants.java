@@ -9,6 +9,10 @@ final class SingleCallVariants {
   static List<BrokenVariant> listVariants() {
     return List.of(
         new BrokenVariant(
+                "A gateway passes each client's route watch on",
+                "SingleCallTest.watchesAStalledPartitionOnceForAllClients")
+            .replaceSource("gateway.forward.SharedRouteWatches", "pending == null ||", "true ||"),
+        new BrokenVariant(
                 "A node keeps the session of an answered call",
                 "SingleCallTest.keepsNoChannelOrSessionAfterACall")
             .replaceSource("protocol.channel.Channel", "multiplexer.deferRelease(this);", ""),
