@@ -144,7 +144,9 @@ final class SharedRouteWatches {
       channel.send(nodes.createHello(Role.CLIENT));
     }
 
-    /** The notice for an earlier epoch comes first, and its waiters' successors then watch again. */
+    /**
+     * The notice for an earlier epoch comes first, and its waiters' successors then watch again.
+     */
     void sendWatch(RouteWatch watch) {
       RouteWatch pending = watchesByPartition.get(watch.partition());
       if (pending == null || watch.primaryEpoch() < pending.primaryEpoch()) {

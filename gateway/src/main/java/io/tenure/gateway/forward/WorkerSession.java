@@ -1,6 +1,5 @@
 package io.tenure.gateway.forward;
 
-import io.tenure.protocol.map.RouteWatch;
 import io.tenure.core.admission.Admission;
 import io.tenure.core.admission.MemoryAccount;
 import io.tenure.core.manager.ClusterSettings;
@@ -19,6 +18,7 @@ import io.tenure.protocol.handshake.Refusal;
 import io.tenure.protocol.handshake.WireSupport;
 import io.tenure.protocol.map.MapRequest;
 import io.tenure.protocol.map.NodeInfo;
+import io.tenure.protocol.map.RouteWatch;
 import io.tenure.protocol.request.AdminMessage;
 import io.tenure.protocol.request.ClockProbe;
 import io.tenure.protocol.request.Result;

@@ -1,9 +1,5 @@
 package io.tenure.client.internal.link;
 
-import java.util.Map;
-import java.util.HashMap;
-import io.tenure.protocol.map.RouteWatch;
-import io.tenure.protocol.map.RouteNotice;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.Role;
@@ -11,10 +7,14 @@ import io.tenure.protocol.channel.Multiplexer;
 import io.tenure.protocol.channel.NodeClocks;
 import io.tenure.protocol.handshake.EndpointKind;
 import io.tenure.protocol.map.PartitionConfig;
+import io.tenure.protocol.map.RouteNotice;
+import io.tenure.protocol.map.RouteWatch;
 import io.tenure.runtime.Address;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.Connection;
 import io.tenure.runtime.MalformedDataException;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +28,9 @@ public final class EndpointLink extends Link {
   private @Nullable Multiplexer multiplexer;
   private Map<Integer, RouteWatch> watchesByPartition = Map.of();
 
-  /** When the watches are sent again if they are still needed, well before the gateway ends them. */
+  /**
+   * When the watches are sent again if they are still needed, well before the gateway ends them.
+   */
   private long watchEndNanos;
 
   private boolean draining;

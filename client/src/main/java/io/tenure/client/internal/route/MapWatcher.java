@@ -1,7 +1,7 @@
 package io.tenure.client.internal.route;
 
-import io.tenure.client.internal.link.EndpointLink;
 import io.tenure.client.internal.link.DelayEstimator;
+import io.tenure.client.internal.link.EndpointLink;
 import io.tenure.client.internal.link.Link;
 import io.tenure.client.internal.link.NodeLink;
 import io.tenure.client.internal.link.NodeLinks;

@@ -215,17 +215,16 @@ class SingleCallTest extends GatewayScenario {
   @Test
   void dropsAFirstWriteThatArrivesAfterItsTimeout() {
     cluster.runFor(ofSeconds(2)); // The gateway's sample is now between two refreshes.
-    SimulatedClient newHost = connectWorker(List.of(gateway));
-    long startNanos = cluster.getNanos();
+    SimulatedClient newHost =
+        cluster.startClient(
+            cluster.createClientOptions(List.of(gateway)).callTimeout(ofSeconds(3)));
+    cluster.awaitResult(newHost.getConnection());
     FrameRules.Rule request =
         rules.holdFrames(selectFrames(newHost, gateway, FrameTypes.CHANNEL_START));
     CompletableFuture<Long> put = newHost.getApi().putAsync("late", "value");
     cluster.runUntil(request::hasMatched);
     newHost.pause();
-    cluster.runUntil(
-        () ->
-            cluster.getNanos() - startNanos
-                > cluster.createClientOptions().getCallTimeout().toNanos());
+    cluster.runFor(ofSeconds(3));
 
     request.remove();
     cluster.runFor(ofSeconds(1));

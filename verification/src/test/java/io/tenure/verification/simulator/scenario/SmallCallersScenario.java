@@ -2,8 +2,6 @@ package io.tenure.verification.simulator.scenario;
 
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofNanos;
-import static java.time.Duration.ofSeconds;
-import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.client.Lock;
 import io.tenure.client.LockOptions;
@@ -18,7 +16,6 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 
 /** Many clients with few calls each overload a node through a gateway. */
 abstract class SmallCallersScenario {
@@ -43,7 +40,8 @@ abstract class SmallCallersScenario {
               spec.partitionCount = partitionCount;
             });
     clients =
-        Stream.generate(() -> cluster.startClient(cluster.createClientOptions(cluster.getGateways())))
+        Stream.generate(
+                () -> cluster.startClient(cluster.createClientOptions(cluster.getGateways())))
             .map(client -> cluster.awaitResult(client.getConnection()))
             .limit(CLIENT_COUNT)
             .toList();

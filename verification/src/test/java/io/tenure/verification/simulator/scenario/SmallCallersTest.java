@@ -1,23 +1,10 @@
 package io.tenure.verification.simulator.scenario;
 
 import static java.time.Duration.ofMillis;
-import static java.time.Duration.ofNanos;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.client.Lock;
-import io.tenure.client.LockOptions;
-import io.tenure.client.TenureClient;
-import io.tenure.simulation.SimulatedCpu;
-import io.tenure.verification.simulator.SimulatedCluster;
-import io.tenure.verification.simulator.SimulatedNode;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** One primary is overloaded, and its peers are idle. */
