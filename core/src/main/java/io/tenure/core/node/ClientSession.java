@@ -163,9 +163,11 @@ final class ClientSession implements ConnectionHandler {
   }
 
   private void handleRequest(Request request, int frameBytes, boolean relayed) {
+    int expectedPartition;
     try {
       // Authorization, routing and relaying quote, index and encode the operation's fields.
-      OperationValidator.validateOperation(request.operation(), gateway.getPartitionCount());
+      expectedPartition =
+          OperationValidator.validateOperation(request.operation(), gateway.getPartitionCount());
     } catch (IllegalArgumentException e) {
       queue.sendResponse(
           request, new Result.Failure(ErrorCode.INVALID_ARGUMENT, String.valueOf(e.getMessage())));
@@ -181,7 +183,9 @@ final class ClientSession implements ConnectionHandler {
       if (!relayed && !started) {
         sendHintIfHot(request);
       }
-      gateway.admitCall(new PendingCall(queue, scopeRequestId(request), frameBytes, relayed));
+      PendingCall call = new PendingCall(queue, scopeRequestId(request), frameBytes, relayed);
+      call.validated = expectedPartition == request.partition();
+      gateway.admitCall(call);
     }
   }
 

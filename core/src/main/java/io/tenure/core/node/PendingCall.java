@@ -33,6 +33,7 @@ final class PendingCall implements ClientCall {
   /** The next call of the same {@link CallFlow}. */
   @Nullable PendingCall next;
 
+  boolean validated;
   long queuedNanos;
 
   /** When the call was first parked, or zero. */
@@ -92,6 +93,11 @@ final class PendingCall implements ClientCall {
   @Override
   public Request getRequest() {
     return request;
+  }
+
+  @Override
+  public boolean isValidated() {
+    return validated;
   }
 
   @Override

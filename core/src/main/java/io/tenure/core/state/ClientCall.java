@@ -23,6 +23,13 @@ public interface ClientCall {
   /** Notes, for the log of slow calls, that this call has waited in {@code stage} until now. */
   default void endStage(Stage stage) {}
 
+  /**
+   * Returns whether the operation is known to be valid, and to belong to the request's partition.
+   */
+  default boolean isValidated() {
+    return false;
+  }
+
   /** Returns who is charged for the memory that this call makes the node hold. */
   Caller getCaller();
 

@@ -32,6 +32,7 @@ import io.tenure.runtime.Connection;
 import io.tenure.runtime.Message;
 import io.tenure.server.raft.RaftProto;
 import io.tenure.verification.simulator.RawConnection.Frame;
+import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
@@ -42,7 +43,7 @@ import org.junit.jupiter.api.Test;
  * A server explains and survives each invalid frame. The simulator fails a test if a process ends.
  */
 class InvalidFrameTest {
-  private final SimulatedCluster cluster = SimulatedCluster.startCluster(1);
+  private SimulatedCluster cluster = SimulatedCluster.startCluster(1);
 
   @AfterEach
   void checkClusterServes() {
@@ -222,6 +223,16 @@ class InvalidFrameTest {
         connectToSecondary(Role.CLIENT, Member.NONE),
         createRequest(new Operation.Get(new byte[5 << 20])),
         "key size in bytes");
+  }
+
+  @Test
+  void refusesKeyOfAnotherPartitionThanTheRequests() {
+    cluster = SimulatedCluster.startCluster(1, spec -> spec.partitionCount = 2);
+    byte[] key = (cluster.findHashTag(1) + "key").getBytes(StandardCharsets.UTF_8);
+    assertInvalidArgument(
+        new RawConnection(cluster, cluster.getPrimary(0).getAddress(), Role.CLIENT, Member.NONE),
+        createRequest(new Operation.Get(key)),
+        "belongs to partition 1");
   }
 
   private Request createRequest(Operation operation) {

@@ -102,7 +102,9 @@ public final class PrimaryState {
   public void handleCall(ClientCall call) {
     Operation operation = call.getRequest().operation();
     try {
-      validateOperation(operation);
+      if (!call.isValidated()) {
+        validateOperation(operation);
+      }
     } catch (IllegalArgumentException e) {
       call.sendResult(
           new Result.Failure(ErrorCode.INVALID_ARGUMENT, String.valueOf(e.getMessage())));
