@@ -51,6 +51,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private static final VarHandle LENGTH_VIEW =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
+  private final DelayedAcknowledgements acknowledgements = new DelayedAcknowledgements();
+
   // Only attachToLoop changes them.
   private NettyEventLoop loop;
   private SharedBuffers buffers;
@@ -450,6 +452,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     writeQueuedFrames();
     if (unflushedWrites) {
       unflushedWrites = false;
+      if (!offloadRequested) {
+        acknowledgements.prepareWrite(Objects.requireNonNull(channel));
+      }
       Objects.requireNonNull(channel).flush();
       if (offloadRequested) {
         loop.getOffloadLoop().noteOutput();
