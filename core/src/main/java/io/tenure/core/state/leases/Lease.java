@@ -32,7 +32,7 @@ public final class Lease extends MetadataRow<Lease> {
   public long deadlineMicros;
 
   /** The index of that record. It may be 0 for one before the start of the ages. */
-  long deadlineIndex;
+  public long deadlineIndex;
 
   public boolean revoked;
 

@@ -262,7 +262,11 @@ final class WriteEvaluator {
   /** {@link HoldAnnouncer} tells from the committed leases which of them were renewed. */
   private Result renewLeases(long[] leaseIds, String principal) {
     for (Lease lease : state.leases.findLeases(leaseIds)) {
-      if (lease != null && !lease.revoked && lease.owner.equals(principal)) {
+      // A lease that is named twice gets one change in the feed.
+      if (lease != null
+          && !lease.revoked
+          && lease.owner.equals(principal)
+          && lease.deadlineIndex != state.getNextIndex()) {
         addRenewal(lease);
       }
     }

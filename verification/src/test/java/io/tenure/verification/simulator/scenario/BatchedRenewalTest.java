@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The leases that one client has in one partition are renewed together. */
@@ -45,6 +46,18 @@ class BatchedRenewalTest {
         .containsExactlyInAnyOrderElementsOf(locks.stream().map(Lock::leaseId).toList());
     assertThat(changes.stream().map(Change::id)).doesNotHaveDuplicates();
     assertThat(changes.stream().map(Change::index).distinct()).hasSizeBetween(2, 4);
+  }
+
+  @Test
+  void writesOneChangeForTwoRenewalsOfALeaseInOneBatch() {
+    acquireLocks(ClusterMode.MAX_FEATURE_LEVEL);
+    FeedReader reader = cluster.awaitResult(holder.openFeedAsync(FeedOptions.fromLatest()));
+    long leaseId = locks.getFirst().leaseId();
+    Stream.of(leaseId, leaseId).map(holder::renewLeaseAsync).toList().forEach(cluster::awaitResult);
+
+    assertThat(cluster.awaitResult(reader.pollAsync(ofSeconds(1))).orElseThrow().changes())
+        .extracting(Change::lease)
+        .containsExactly(leaseId);
   }
 
   @Test

@@ -46,6 +46,13 @@ final class HoldVariants {
         new BrokenVariant("A group's other locks outlast a loss", GROUP_LOSS)
             .replaceSource(GROUP, "member -> member.renewer.endLease()", "member -> {}"),
         new BrokenVariant(
+                "A batch renews a lease twice",
+                "BatchedRenewalTest.writesOneChangeForTwoRenewalsOfALeaseInOneBatch")
+            .replaceSource(
+                "core.state.serving.WriteEvaluator",
+                "&& lease.deadlineIndex != state.getNextIndex()",
+                ""),
+        new BrokenVariant(
                 "A token releases any hold", "HoldRulesTest.onlyRevokesWhenAnotherClientReleases")
             .replaceSource(
                 "core.state.serving.WriteEvaluator",
