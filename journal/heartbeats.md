@@ -36,3 +36,19 @@ A heartbeat has no sequence and no lease, and the thread sees no replica, so it 
 
 `SimulatedCpu` charges each frame, task and timer a fixed time, and serves the threads of any number of machines in slices of 3 ms. It can be withheld in log-normal intervals.
 It has no compiler, safepoints or cost per byte. Without heartbeats, `CpuShortageTest` evicts and fails over; that is a broken variant in CI.
+
+## A spinning loop
+
+Wall time cannot tell a spinning loop from a starved one, but CPU time can. Heartbeats now also end once the loop has used 1.5 s of CPU time without a tick, so `BusyLoopTest` requires the failover within 2.3 s instead of 3.7 s.
+A map update of thousands of partitions can need that long in a cold JVM, so each replica that it visits counts as progress.
+
+It is still above the 0.5 s of a node without heartbeats. A lower limit needs such reports from every long task, since a computation of 1.4 s must keep its roles. This was checked only in the simulator.
+
+## A slow node beside a slower one
+
+A node whose loop ran once a second stayed in sync while another had a slow disk. `TwoSlowNodesTest` found two causes:
+
+| Nodes | Cause | Fix |
+| --- | --- | --- |
+| Five | The slow disk had the only share of the budget, and kept it against its equals | A node with four times its delay takes the share. The factor keeps two from taking turns |
+| Three | The slow disk was the median, so the limit was four times its delay, and a lack of CPU time excused four limits more | The excuse follows the lower quartile. In a saturated cluster that is high too |

@@ -80,6 +80,11 @@ public final class HeartbeatSender implements Heartbeats {
     watch.recordTick(nowNanos);
   }
 
+  @Override
+  public void recordProgress() {
+    watch.recordProgress();
+  }
+
   private void runTimer() {
     long nowNanos = thread.loop().getNanos();
     boolean busy = watch.checkBusy(nowNanos);

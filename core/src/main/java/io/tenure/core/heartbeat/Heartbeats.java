@@ -20,6 +20,9 @@ public interface Heartbeats {
 
         @Override
         public void recordTick(long nowNanos) {}
+
+        @Override
+        public void recordProgress() {}
       };
 
   /** A server that gets heartbeats. */
@@ -32,4 +35,7 @@ public interface Heartbeats {
 
   /** Reports that the event loop has run its periodic work. */
   void recordTick(long nowNanos);
+
+  /** Reports a step of a task that may take seconds, so that the loop does not seem to spin. */
+  void recordProgress();
 }

@@ -14,12 +14,18 @@ final class LoopWatch {
   /** A loop that has neither ticked nor used a CPU for this long is blocked. */
   private static final long MAX_BLOCKED_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
 
+  /** A loop that has used this much CPU time without a tick or other progress is spinning. */
+  private static final long MAX_STEP_CPU_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+
   /** A loop that has not ticked for this long makes no progress, even if it uses a CPU. */
   private static final long MAX_TICK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private final EventLoop loop;
   private volatile long lastTickNanos;
   private volatile long busyUntilNanos;
+  private volatile long progressCount;
+  private long seenProgressCount = -1;
+  private long stepStartCpuNanos;
   private long cpuNanos;
   private long lastCpuUseNanos;
 
@@ -33,6 +39,13 @@ final class LoopWatch {
       busyUntilNanos = nowNanos + BACKLOG_NANOS;
     }
     lastTickNanos = nowNanos;
+    recordProgress();
+  }
+
+  /** Runs on the watched loop, which is the only writer. */
+  @SuppressWarnings("NonAtomicVolatileUpdate")
+  void recordProgress() {
+    progressCount++;
   }
 
   /** Runs on the watching thread, at short intervals. */
@@ -46,7 +59,13 @@ final class LoopWatch {
       cpuNanos = newCpuNanos;
       lastCpuUseNanos = nowNanos;
     }
+    long newProgressCount = progressCount;
+    if (newProgressCount != seenProgressCount) {
+      seenProgressCount = newProgressCount;
+      stepStartCpuNanos = cpuNanos;
+    }
     return tickAgeNanos < MAX_TICK_INTERVAL_NANOS
+        && cpuNanos - stepStartCpuNanos < MAX_STEP_CPU_NANOS
         && Math.min(tickAgeNanos, nowNanos - lastCpuUseNanos) < MAX_BLOCKED_NANOS;
   }
 }

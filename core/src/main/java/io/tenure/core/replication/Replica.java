@@ -181,6 +181,7 @@ public final class Replica implements ReplicaLog.Listener {
 
   /** Acts on the partition's configuration in the map. */
   public void applyConfig() {
+    node.heartbeats().recordProgress();
     PartitionConfig config = map.findConfig(partition);
     if (config == null) {
       return;

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides, from all nodes' measurements, which running nodes lose their primaries or leave the
@@ -40,6 +41,9 @@ public final class NodeClassifier {
 
   /** A longer interval between two rounds is the leader's pause, in which nothing was measured. */
   private static final long MAX_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** A slow node takes the share of one whose delay is shorter by this factor. */
+  private static final int DISPLACEMENT_FACTOR = 4;
 
   // A verdict's delays are rounded down to these steps, so that it changes seldom.
   private static final long TOLERANCE_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -246,11 +250,20 @@ public final class NodeClassifier {
           reasons.keySet().stream()
               .sorted(
                   Comparator.<Subject, Reason>comparing(reasons::get)
+                      .thenComparingLong(subject -> -rateSlowness(subject, reasons.get(subject)))
                       .thenComparing(subject -> !outOfSyncSubjects.contains(subject))
                       .thenComparingInt(Subject::lowerId)
                       .thenComparingInt(Subject::higherId))
               .limit(budget)
               .toList());
+    }
+
+    /** Orders the slow nodes. One without a share must be far slower to take another's. */
+    private long rateSlowness(Subject subject, @Nullable Reason reason) {
+      return reason != Reason.SLOW_NODE
+          ? 0
+          : delays.getDelayNanos(subject.lowerId)
+              * (outOfSyncSubjects.contains(subject) ? DISPLACEMENT_FACTOR : 1);
     }
 
     void recordVerdict(Stall stall) {

@@ -24,7 +24,10 @@ final class NodeDelays {
    */
   private static final int LOOP_DELAY_FACTOR = 16;
 
-  /** A lack of CPU time excuses at most this multiple of the ordinary limit. */
+  /**
+   * A lack of CPU time excuses at most this multiple of the limit that the lower quartile would
+   * give. Of three nodes, the median one may be slow itself.
+   */
   private static final int MAX_EXCUSE_FACTOR = 4;
 
   /** The tolerated delay is this multiple of the median node's longest recent one. */
@@ -44,6 +47,7 @@ final class NodeDelays {
 
   private final long[] delayNanos;
   private final long ordinaryNanos;
+  private final long quartileLimitNanos;
 
   NodeDelays(List<NodeObservation> nodes) {
     this.nodes = nodes;
@@ -64,11 +68,11 @@ final class NodeDelays {
     List<NodeObservation> measured = listMeasuredNodes();
     List<NodeObservation> syncing =
         measured.stream().filter(node -> node.measurements().getSyncing()).toList();
-    ordinaryNanos =
-        SLOW_FACTOR
-            * computeMedian(
-                syncing.size() > 1 ? syncing : measured,
-                node -> delayNanos[node.member().nodeId()]);
+    long[] sortedNanos =
+        (syncing.size() > 1 ? syncing : measured)
+            .stream().mapToLong(node -> delayNanos[node.member().nodeId()]).sorted().toArray();
+    ordinaryNanos = SLOW_FACTOR * getQuantile(sortedNanos, 2);
+    quartileLimitNanos = SLOW_FACTOR * getQuantile(sortedNanos, 4);
   }
 
   /** Returns the node that {@code link} leads to, unless that has restarted since. */
@@ -122,9 +126,10 @@ final class NodeDelays {
   }
 
   private long getExcuseNanos(int nodeId) {
+    HealthMeasurements measurements = nodes.get(nodeId).measurements();
     return Math.min(
-        LOOP_DELAY_FACTOR * nodes.get(nodeId).measurements().getLoopDelayNanos(),
-        MAX_EXCUSE_FACTOR * getLimitNanos(nodeId));
+        LOOP_DELAY_FACTOR * measurements.getLoopDelayNanos(),
+        MAX_EXCUSE_FACTOR * Math.max(quartileLimitNanos, measurements.getMinSlowDelayNanos()));
   }
 
   private long computePeakNanos(NodeObservation node) {
@@ -145,6 +150,11 @@ final class NodeDelays {
     long[] values = new long[elements.size()];
     Arrays.setAll(values, index -> valueFunction.applyAsLong(elements.get(index)));
     Arrays.sort(values);
-    return values.length == 0 ? 0 : values[(values.length - 1) / 2];
+    return getQuantile(values, 2);
+  }
+
+  /** Returns the lowest of the values that split {@code sortedValues} into {@code partCount}. */
+  private static long getQuantile(long[] sortedValues, int partCount) {
+    return sortedValues.length == 0 ? 0 : sortedValues[(sortedValues.length - 1) / partCount];
   }
 }

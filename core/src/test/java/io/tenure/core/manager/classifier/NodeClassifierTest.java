@@ -73,6 +73,16 @@ class NodeClassifierTest {
   }
 
   @Test
+  void givesSlowNodesShareToFarSlowerNode() {
+    fixture.setDelay(8, 50);
+    fixture.setDelay(9, 40);
+    fixture.runFor(5000);
+    fixture.setDelay(0, 500);
+    fixture.runFor(5000);
+    assertThat(fixture.listNodes(OUT_OF_SYNC)).containsExactly(0, 8);
+  }
+
+  @Test
   void evictsAcrossSlowLinkOnly() {
     fixture.getLink(1, 2).setDelayNanos(MILLISECONDS.toNanos(40));
     fixture.runFor(4100);

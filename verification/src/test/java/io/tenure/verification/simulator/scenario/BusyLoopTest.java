@@ -50,11 +50,11 @@ class BusyLoopTest {
 
   @Test
   void replacesPrimaryWhoseLoopNeverEndsItsIteration() {
-    assertFailoverWithin(LoopStall.COMPUTING, ofMillis(3700));
+    assertFailoverWithin(LoopStall.COMPUTING, ofMillis(2300));
   }
 
   @ParameterizedTest
-  @CsvSource({"BLOCKED,1100", "COMPUTING,3400"})
+  @CsvSource({"BLOCKED,1100", "COMPUTING,2000"})
   void evictsSecondaryWhoseLoopMakesNoProgress(LoopStall stall, int maxMillis) {
     secondary.getProcess().setLoopStall(stall);
     assertThat(measureWrite()).isLessThan(ofMillis(maxMillis));

@@ -12,6 +12,18 @@ final class HealthVariants {
   static List<BrokenVariant> listVariants() {
     return List.of(
         new BrokenVariant(
+                "A slow node keeps its share against a far slower one",
+                "TwoSlowNodesTest.evictsSlowerOfFiveNodes")
+            .replaceSource(
+                "core.manager.classifier.NodeClassifier", "reason != Reason.SLOW_NODE", "true"),
+        new BrokenVariant(
+                "A slow median node excuses a far slower one",
+                "TwoSlowNodesTest.evictsSlowerOfThreeNodes")
+            .replaceSource(
+                "core.manager.classifier.NodeDelays",
+                "getQuantile(sortedNanos, 4)",
+                "getQuantile(sortedNanos, 2)"),
+        new BrokenVariant(
                 "A busy node sends no heartbeats",
                 "CpuShortageTest.keepsRolesWhileNodesShareSaturatedCpu")
             .replaceSource(SENDER, "watch.checkBusy(nowNanos)", "false"),
