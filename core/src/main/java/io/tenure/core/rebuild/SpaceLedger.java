@@ -34,7 +34,7 @@ final class SpaceLedger {
 
   private final LongSupplier clock;
   private final Supplier<DiskUsage> usageSource;
-  private final MemoryPool memory;
+  private final LongSupplier usedHeapBytes;
   private final Map<Integer, Reservation> reservationsByPartition = new LinkedHashMap<>();
   private DiskUsage usage;
 
@@ -48,10 +48,10 @@ final class SpaceLedger {
 
   private long projectionEndNanos = Long.MIN_VALUE;
 
-  SpaceLedger(LongSupplier clock, Supplier<DiskUsage> usageSource, MemoryPool memory) {
+  SpaceLedger(LongSupplier clock, Supplier<DiskUsage> usageSource, LongSupplier usedHeapBytes) {
     this.clock = clock;
     this.usageSource = usageSource;
-    this.memory = memory;
+    this.usedHeapBytes = usedHeapBytes;
     this.usage = usageSource.get();
   }
 
@@ -60,7 +60,7 @@ final class SpaceLedger {
     release(partition);
     long diskBytes = getWritableBytes(priority) + getReclaimableBytes();
     long heapBytes =
-        MemoryPool.getLearnerLimitBytes(priority == Priority.BLOCKED) - memory.getUsedBytes();
+        MemoryPool.getLearnerLimitBytes(priority == Priority.BLOCKED) - usedHeapBytes.getAsLong();
     for (Reservation other : reservationsByPartition.values()) {
       if (other.priority.compareTo(priority) <= 0) {
         diskBytes -= other.diskBytes;

@@ -58,7 +58,7 @@ public final class Transfers {
         new SpaceLedger(
             node.loop()::getNanos,
             logs.getStore()::getDiskUsage,
-            node.admission().memory().getRetained());
+            node.admission().memory().getRetained()::getUsedBytes);
     this.rebuildLimiter = rebuildLimiter;
     this.replicas = replicas;
     this.isReachable = isReachable;
