@@ -89,6 +89,11 @@ The cost of the first is room for two states. The cost of the second is that a l
 
 A node with an unreadable sector was refused for a gap in any partition, since the leader did not know what it stored. Its request now lists the lowest index of each log, and members in a gap report where theirs starts.
 
+## An earlier map cancelled a snapshot
+
+In seed 18204773 of 5cb6ccf0 a drain never ended. A new learner got its order for a snapshot before the map that assigned it, and then an older map, which cancelled the download. The primary waited for ever, and that move held the slot of the others.
+At level 2 the same map led to a deletion, which checks the epoch. The cancellation that replaced it did not, and now does.
+
 ## Results
 
 All on a busy 32-core machine, so none of these is a timing.

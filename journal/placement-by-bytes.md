@@ -11,7 +11,7 @@ The planner counted replicas, and knew of a disk only whether it was below its r
 | A seventh node joins one of three zones | 54, 54 and 20 replicas | 43, 43 and 42 |
 | A blocked partition needs a replica on which only the missed log fits | Blocked for over 10 s | Under 0.1 s |
 | Eight blocked partitions need a node with 45 MiB free | At times below 1 MiB | At least 20.6 MiB |
-| One disk fills while another replica copies its history at 1 MiB/s | Puts refused until the copy ended | 0 of 19,304 failed |
+| One disk fills while another replica copies its history at 1 MiB/s | 6,499 of 6,905 puts refused | 0 of 19,304 failed |
 
 The earlier fixes had each added a threshold: a replacement gate, two timeouts, a shortage period, one "large download", and a flag for long replays.
 
@@ -54,7 +54,15 @@ The heap's overdraft stays too. The stated heap size is an estimate from counts,
 
 A move took two periodic reviews of 500 ms, one to start its scrub and one to join, and four ran at a time: 4.7 a second. Both steps now follow their events, and a replica below 32 MiB with its history takes that fraction of a slot.
 
-A fourth node joins three with 4,096 partitions, 20,000 keys and 100 puts a second, on real processes of a busy machine. It had 3,003 replicas after 13 s and its first primary after 9 s, and no put failed.
+On real processes of a busy machine, beside 100 puts a second, none of which failed:
+
+| Case | 974cac74 | Now |
+| --- | --- | --- |
+| A fourth node joins three with 4,096 partitions and 20,000 keys; one run | 501 replicas and no primary after 100 s | All 3,003 replicas after 13 s, the first primary after 9 s |
+| A drain of three replicas and their primary, from the command's effect to the last unassignment; six runs | 481 to 599 ms, median 573 | 123 to 700 ms, median 293 |
+| A move to a node that its primary had no link to; six runs | 1.02 to 1.08 s | 1.03 to 1.11 s |
+
+The last is `join_probation`, which a pair of nodes pays once. The drain's time includes up to 50 ms for each of its planning rounds.
 
 ## Planning cost
 

@@ -199,7 +199,11 @@ public final class Replica implements ReplicaLog.Listener {
     if (primary != null) {
       primary.updateConfig(config);
     } else if (map.getMode().hasLevel3() && !assigned) {
-      transfer.cancelSnapshotDownload(); // The deletion needs the primary's confirmation (R23).
+      // The deletion needs the primary's confirmation (R23). An older map must not cancel the
+      // snapshot that a later epoch has ordered, because the primary waits for it.
+      if (config.epoch() >= highestEpoch) {
+        transfer.cancelSnapshotDownload();
+      }
     } else if (!assigned) {
       deleteData(config.epoch());
     } else if (promoted && !transfer.isReplacing()) {

@@ -146,6 +146,29 @@ class HistoryDeletionTest extends HistoryScenario {
   }
 
   @Test
+  void continuesSnapshotWhenEarlierMapArrives() {
+    FrameRules.Rule maps =
+        cluster
+            .getFrameRules()
+            .holdFrames(
+                frame ->
+                    frame.type() == FrameTypes.MAP_UPDATE
+                        && frame.target().equals(spare.getMachine()));
+    FrameRules.Rule chunks =
+        cluster.getFrameRules().holdFrames(frame -> frame.type() == FrameTypes.TRANSFER_CHUNK);
+    assignNodes(cluster.getConfig(0).assigned());
+    cluster.runUntil(maps::hasMatched);
+    startMove(secondary, spare);
+    cluster.runUntil(chunks::hasMatched);
+
+    maps.remove();
+    cluster.runFor(Duration.ofMillis(50));
+    chunks.remove();
+
+    cluster.runUntil(() -> cluster.getConfig(0).inSync().contains(spare.getMember()), SETTLE_TIME);
+  }
+
+  @Test
   void ignoresConfirmationThatPrecedesJoin() {
     FrameRules.Rule confirmations =
         cluster
@@ -336,10 +359,19 @@ class HistoryDeletionTest extends HistoryScenario {
    * Makes {@code target} a target in place of {@code source}, and waits until that is unassigned.
    */
   private void moveReplica(SimulatedNode source, SimulatedNode target) {
-    PartitionConfig config = cluster.getConfig(0);
-    List<Integer> nodeIds = new ArrayList<>(config.assigned());
+    startMove(source, target);
+    cluster.runUntil(() -> !cluster.getConfig(0).assigned().contains(source.getNodeId()));
+  }
+
+  private void startMove(SimulatedNode source, SimulatedNode target) {
+    List<Integer> nodeIds = new ArrayList<>(cluster.getConfig(0).assigned());
     nodeIds.set(nodeIds.indexOf(source.getNodeId()), target.getNodeId());
     nodeIds.add(source.getNodeId());
+    assignNodes(nodeIds);
+  }
+
+  private void assignNodes(List<Integer> nodeIds) {
+    PartitionConfig config = cluster.getConfig(0);
     cluster.commitChanges(
         Change.newBuilder()
             .setAssignment(
@@ -348,6 +380,5 @@ class HistoryDeletionTest extends HistoryScenario {
                     .addAllNodeIds(nodeIds)
                     .setHandoverTarget(PartitionConfig.NO_NODE))
             .build());
-    cluster.runUntil(() -> !cluster.getConfig(0).assigned().contains(source.getNodeId()));
   }
 }

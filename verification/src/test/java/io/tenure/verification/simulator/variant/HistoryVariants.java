@@ -66,6 +66,10 @@ final class HistoryVariants {
             .replaceSource(
                 "core.replication.Replica", "map.getMode().hasLevel3() && !assigned", "false"),
         new BrokenVariant(
+                "An earlier map cancels a snapshot",
+                DELETION + "continuesSnapshotWhenEarlierMapArrives")
+            .replaceSource("core.replication.Replica", "config.epoch() >= highestEpoch", "true"),
+        new BrokenVariant(
                 "One member confirms a deletion",
                 DELETION + "keepsUnassignedLogUntilSecondMemberHasItsHistory")
             .replaceSource("core.history.FloorRules", "keeperCount >= 2", "keeperCount >= 1"),
