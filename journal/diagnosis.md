@@ -30,6 +30,19 @@ Only the sum is exported per peer. With 16 peers a histogram is 320 series per n
 
 The log keeps the slowest call of each 5 s, not the first: a stall delays hundreds, and the slowest shows its length. The line is built on the tick, so a slow call costs a comparison.
 
+## Cost
+
+One pair of runs of `bench/capacity --gigabytes 0.5 --warmup 35 --duration 20 --rates 20000 --profile`, before and with 3bdf7b52, on a machine with other work:
+
+| | Before | After |
+| --- | --- | --- |
+| Event loops' CPU per operation, µs | 20.8 | 20.4 |
+| All CPU per operation, µs; of which the compiler and write-back | 37.3; 2.8 | 39.0; 4.6 |
+| Put p50 / p99, ms | 3.1 / 13 | 3.6 / 23 |
+| Share of one loop's samples in the timing of calls | 0.05% of 16,713 | 0.61% of 16,128 |
+
+One pair cannot separate the latencies from noise. The profile does show the timer, at about 0.1 µs per operation. A third of that was a stream over the conditions of a sampled write, which is now a loop. That was not profiled again.
+
 ## Drills
 
 `verification/check-runbook stuttering_node delaying_disk slow_link` ran three real nodes with 20 writes a second each, with the runbook's queries as printed. Each found exactly the expected series above 16 ms, and `status` and the alert named the cause.

@@ -38,8 +38,11 @@ public enum CallType {
     if (transaction.mutations().size() != 1 || !transaction.readKeys().isEmpty()) {
       return TRANSACTION;
     }
-    return transaction.conditions().stream().anyMatch(Condition.LockHeld.class::isInstance)
-        ? FENCED_WRITE
-        : classifyOperation(transaction.mutations().getFirst());
+    for (int i = 0; i < transaction.conditions().size(); i++) {
+      if (transaction.conditions().get(i) instanceof Condition.LockHeld) {
+        return FENCED_WRITE;
+      }
+    }
+    return classifyOperation(transaction.mutations().getFirst());
   }
 }
