@@ -60,6 +60,7 @@ final class FakeNode implements CommittedLogs {
   SimulatedProcess process;
   FeedService service;
   boolean current = true;
+  int stalePartition = -1;
   @Nullable Refusal feedRefusal;
   Duration readLatency = Duration.ofMillis(1);
   int maxPendingReadBytes;
@@ -224,7 +225,7 @@ final class FakeNode implements CommittedLogs {
 
   @Override
   public boolean isCurrent(int partition) {
-    return current;
+    return current && partition != stalePartition;
   }
 
   @Override

@@ -2,7 +2,7 @@ package io.tenure.verification.simulator.variant;
 
 import java.util.List;
 
-/** Defects in the confirmation of reads (R8), and in the frames that share a peer's connection. */
+/** Defects in the confirmation of reads (R8), commit notices and the slices of periodic work. */
 final class ConfirmationVariants {
   private static final String LINK = "core.peer.PeerLink";
   private static final String REPLIES = "core.replication.ReplyQueue";
@@ -39,6 +39,18 @@ final class ConfirmationVariants {
                 REPLIES,
                 "silentStream = stream; }",
                 "silentStream = stream; } else { return true; }"),
+        new BrokenVariant(
+                "An idle link compares only its first slice of clocks",
+                "verification.simulator.ManyReplicasTest.raisesEveryTimeOfSecondaryAfterShortFreeze")
+            .replaceSource(
+                LINK, "uncomparedStreams.addAll(streams);", "streams.stream().limit(STREAMS_PER_PONG).forEach(uncomparedStreams::add);"),
+        new BrokenVariant(
+                "The check of many feeds repeats one slice",
+                "verification.feed.ManyFeedsTest.redirectsReaderOfOneStaleReplica")
+            .replaceSource(
+                "core.feed.Subscriptions",
+                "for (int checkedCount = 0;",
+                "checkedPartition = 0; for (int checkedCount = 0;"),
         new BrokenVariant(
                 "A commit notice covers records that may not match",
                 "core.replication.SecondaryTest.commitsOnlyMatchedRecordsOnNotice")
