@@ -35,6 +35,11 @@ public interface CommittedLogs {
    */
   boolean isCurrent(int partition);
 
+  /** Returns whether a change or a fault may have made a single replica stale just now. */
+  default boolean hasRecentChange() {
+    return false;
+  }
+
   /** Returns the first index that the feed promises (R23), or 0 below feature level 3. */
   long getHistoryFloor(int partition);
 

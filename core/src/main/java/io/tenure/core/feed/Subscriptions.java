@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Starts and ends a node's subscriptions. */
 final class Subscriptions {
-  /** A check visits all feeds only if one of the next this many is stale. */
+  /** While nothing changes, a check visits all feeds only if one of the next this many is stale. */
   private static final int MAX_CHECKED_FEEDS = 512;
 
   private final CommittedLogs logs;
@@ -120,7 +120,8 @@ final class Subscriptions {
 
   /** Starts to end the subscriptions on replicas that are not current, unless that is under way. */
   void redirectFromStaleReplicas(StreamSteps steps) {
-    if (staleFeeds.isEmpty() && (feeds.size() <= MAX_CHECKED_FEEDS || hasStaleFeedInSlice())) {
+    if (staleFeeds.isEmpty()
+        && (feeds.size() <= MAX_CHECKED_FEEDS || logs.hasRecentChange() || hasStaleFeedInSlice())) {
       feeds.stream().filter(feed -> !history.isCurrent(feed.partition)).forEach(staleFeeds::add);
       if (!staleFeeds.isEmpty()) {
         steps.addSource(this::redirectNext);
@@ -128,7 +129,7 @@ final class Subscriptions {
     }
   }
 
-  /** The usual cause is a peer or the manager link, which affects every slice. */
+  /** The remaining cause is a silent peer, which affects every slice. */
   private boolean hasStaleFeedInSlice() {
     for (int checkedCount = 0; checkedCount < MAX_CHECKED_FEEDS; ) {
       checkedPartition = (checkedPartition + 1) % feedsByPartition.length;

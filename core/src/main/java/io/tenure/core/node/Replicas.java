@@ -472,6 +472,11 @@ public final class Replicas implements CommittedLogs {
   }
 
   @Override
+  public boolean hasRecentChange() {
+    return node.loop().getNanos() < promptScanEndNanos;
+  }
+
+  @Override
   public void confirmCommitIndex(int partition, LongConsumer callback) {
     if (findServingPrimary(partition) == null) {
       callback.accept(-1);

@@ -61,6 +61,7 @@ final class FakeNode implements CommittedLogs {
   FeedService service;
   boolean current = true;
   int stalePartition = -1;
+  boolean recentChange;
   @Nullable Refusal feedRefusal;
   Duration readLatency = Duration.ofMillis(1);
   int maxPendingReadBytes;
@@ -226,6 +227,11 @@ final class FakeNode implements CommittedLogs {
   @Override
   public boolean isCurrent(int partition) {
     return current && partition != stalePartition;
+  }
+
+  @Override
+  public boolean hasRecentChange() {
+    return recentChange;
   }
 
   @Override

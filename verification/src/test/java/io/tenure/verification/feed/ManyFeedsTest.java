@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.client.FeedOptions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node with 1,200 subscribed partitions, which checks them in slices (R14). */
 class ManyFeedsTest {
@@ -18,6 +20,17 @@ class ManyFeedsTest {
     node.stalePartition = 3_597;
 
     assertDelivery(500, 3_597);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1_800, 3_597})
+  void redirectsReaderOfOneStaleReplicaAtOnceAfterChange(int partition) {
+    cluster.runForMillis(1_000);
+    node.setApplying(false);
+    node.stalePartition = partition;
+    node.recentChange = true;
+
+    assertDelivery(200, partition);
   }
 
   @Test

@@ -43,7 +43,9 @@ final class ConfirmationVariants {
                 "An idle link compares only its first slice of clocks",
                 "verification.simulator.ManyReplicasTest.raisesEveryTimeOfSecondaryAfterShortFreeze")
             .replaceSource(
-                LINK, "uncomparedStreams.addAll(streams);", "streams.stream().limit(STREAMS_PER_PONG).forEach(uncomparedStreams::add);"),
+                LINK,
+                "uncomparedStreams.addAll(streams);",
+                "streams.stream().limit(STREAMS_PER_PONG).forEach(uncomparedStreams::add);"),
         new BrokenVariant(
                 "The check of many feeds repeats one slice",
                 "verification.feed.ManyFeedsTest.redirectsReaderOfOneStaleReplica")
