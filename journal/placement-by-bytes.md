@@ -64,6 +64,15 @@ On real processes of a busy machine, beside 100 puts a second, none of which fai
 
 The last is `join_probation`, which a pair of nodes pays once. The drain's time includes up to 50 ms for each of its planning rounds.
 
+## Uneven disks and mixed releases
+
+Three disks of 1,500 MiB and two of 400 MiB took 860 MiB of values in 90 s, on real processes, once. No put failed, and the small disks kept at least 28 MiB free, above their reserve of 20.
+They went from 38 replicas to 24 or 23, and nothing moved after the load. That took 38 moves where 30 would do: the largest replica decides its receiver, and the counts are evened out afterwards.
+While the small nodes trimmed and copied history, `tenure status` called up to 46 of 64 partitions degraded. No node logged an eviction.
+
+With two nodes of this build and three of 0.2.0, under a manager of either, an added node and three drains copied snapshots in both directions without a failed put.
+`verification/check-rolling-upgrade` passed on 14 free cores. An earlier run on saturated cores, with a median get of 467 ms, had failed with six lost leases.
+
 ## Planning cost
 
 One planning round with 300 nodes and 16,384 partitions of random sizes, in thread CPU time on a machine at three times its cores' load. A round runs twice a second while the map does not change.
