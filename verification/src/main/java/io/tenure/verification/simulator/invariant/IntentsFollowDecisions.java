@@ -6,6 +6,8 @@ import io.tenure.protocol.log.Effect;
 import io.tenure.protocol.log.EffectKind;
 import io.tenure.protocol.log.LogRecord;
 import io.tenure.protocol.log.TransactionEntry;
+import io.tenure.protocol.map.PartitionConfig;
+import io.tenure.protocol.map.RecoveryPoint;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.verification.simulator.SimulatedCluster;
 import java.util.Arrays;
@@ -38,7 +40,11 @@ public final class IntentsFollowDecisions extends Invariant {
   public static boolean hasOpenEntries(SimulatedCluster cluster) {
     for (int partition = 0; partition < cluster.getSpec().partitionCount; partition++) {
       Set<Long> indexes = new HashSet<>();
+      PartitionConfig config = cluster.getConfig(partition);
       for (LogRecord record : cluster.getCommittedLog(partition).getRecordsFrom(0)) {
+        if (isLostByForcedRecovery(config, record)) {
+          continue;
+        }
         switch (TransactionEntry.readEntry(record.openBody())) {
           case TransactionEntry.Intent _, TransactionEntry.Decision _ ->
               indexes.add(record.getIndex());
@@ -54,6 +60,15 @@ public final class IntentsFollowDecisions extends Invariant {
       }
     }
     return false;
+  }
+
+  /** The committed log keeps such records, because the next generation has other indexes. */
+  private static boolean isLostByForcedRecovery(PartitionConfig config, LogRecord record) {
+    List<RecoveryPoint> recoveries = config.window().earlierRecoveries();
+    return config.forciblyRecovered()
+        && record.getIndex() <= config.generationIndex()
+        && (recoveries.isEmpty()
+            || RecoveryPoint.mayHaveLost(recoveries, record.getPrimaryEpoch(), record.getIndex()));
   }
 
   @Override
