@@ -20,7 +20,7 @@ A transaction took the keys of one partition. Moving an order between two lines,
 | --- | --- | --- |
 | When a writer resumes | Once the resolution is appended. Readers wait for its commit | The writer's record follows it in the log, so a contended key is locked for one commit less. The model has one uncommitted record per partition, so only the simulator checks this |
 | Length of a wait | `UNAVAILABLE` after 1 s, or within 100 ms behind an intent older than that | Waiting calls hold their caller's window and memory. Without a limit, one unavailable home would stop a client's calls on unrelated keys |
-| TTLs | A key that an intent has observed does not expire. A get of such a key waits even for a shared intent | The get would otherwise report an expiry that the transaction, which commits later, has not seen |
+| TTLs | A key with an intent does not expire, so a prepare loads the rows of its puts too. A get of such a key waits even for a shared intent | The get would otherwise report an expiry that the transaction, which commits later, has not seen |
 | Leases | Refused, except in a read without a fence, which repeats its two rounds | The end of a lease deletes keys and frees locks in one record, and must never wait |
 | Claims | A claim waits for the intent on the job that it would take | Skipping the job would break the queue's order if the transaction aborts |
 | Scans, watches and feed starts | They wait for the intents that they found on arrival | Otherwise they could miss an acknowledged transaction |
@@ -32,7 +32,10 @@ A transaction took the keys of one partition. Moving an order between two lines,
 
 - The relay that bypasses a failed link between two nodes accepted only gets, and refused the steps of transactions.
 - The simulator's total was wrong when it scanned keys with TTLs. That was the workload's error: a scan may omit a key that is due, before its expiry is logged. It gets such keys now.
-- Of 34 broken variants, the history checker alone catches at most three. The others need the simulator's view of the logs, or a scripted schedule.
+- At first, a key that an intent only puts could expire, which saved loading its row. In one of 1,800 seeds a get then found no key, although a transaction had replaced it before its deadline.
+  The feed had an expiry after that acknowledged put, and both invariants had been written to excuse it. They no longer do.
+- Six of those seeds waited for the end of intents that a forced recovery had lost. That was the check's error: the simulator's log keeps such records.
+- Of 35 broken variants, the history checker alone catches at most three. The others need the simulator's view of the logs, or a scripted schedule.
 
 ## Figures
 

@@ -78,7 +78,7 @@ public sealed interface TransactionEntry {
    *
    * @param changedPartitions the partitions in which the transaction has mutations, ascending
    * @param sharedKeys the other keys that the part has read or tested
-   * @param ttlKeys the keys with a TTL that the part has observed, whose expiry must wait
+   * @param ttlKeys the part's keys with a TTL, whose expiry must wait
    * @param firstDeadlineMicros the earliest deadline of {@code ttlKeys}, or 0 without any
    */
   record Intent(

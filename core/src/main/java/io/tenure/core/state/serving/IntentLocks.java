@@ -212,7 +212,7 @@ final class IntentLocks {
   /**
    * Makes an intent of {@code lock}, which has its keys.
    *
-   * @param ttlKeys the observed keys with a TTL, which do not expire while the lock is held
+   * @param ttlKeys its keys with a TTL, which do not expire while the lock is held
    * @param firstDeadlineMicros the earliest of their deadlines
    */
   void startIntent(Lock lock, int homePartition, List<byte[]> ttlKeys, long firstDeadlineMicros) {

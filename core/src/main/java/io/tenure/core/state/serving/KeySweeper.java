@@ -94,7 +94,7 @@ final class KeySweeper {
 
   /**
    * Appends one record that expires those of the loaded {@code keys} that were due at the last
-   * clock reading. The expiry of a key that an intent has observed waits (T6).
+   * clock reading. The expiry of a key that an intent has locked waits (T6).
    */
   void expireDueKeys(List<Key> keys) {
     Set<Key> dueKeys = null;

@@ -123,7 +123,7 @@ final class TransactionParticipant {
       original.sendResult(KEYS_LOCKED);
     } else {
       IntentGate.TrackedCall call =
-          gate.new TrackedCall(original, prepare.part()) {
+          gate.new TrackedCall(original, replacePutsByDeletes(prepare.part())) {
             @Override
             void onAnswered() {
               preparesByAttempt.remove(prepare.attempt(), this);
@@ -166,6 +166,21 @@ final class TransactionParticipant {
       resolvePart(part, /* decisionIndex= */ 0);
     }
     call.sendResult(new Result.Written(0, 0));
+  }
+
+  /**
+   * Returns an operation that locks the keys of {@code part} and loads all of their rows. A put
+   * needs no row, but its intent must know of a TTL: the key must not expire after the decision.
+   */
+  private static Operation.Transaction replacePutsByDeletes(Operation.Transaction part) {
+    return part.withMutations(
+        part.mutations().stream()
+            .map(
+                mutation ->
+                    mutation instanceof Mutation.Put put
+                        ? new Mutation.Delete(put.key())
+                        : mutation)
+            .toList());
   }
 
   private void preparePart(

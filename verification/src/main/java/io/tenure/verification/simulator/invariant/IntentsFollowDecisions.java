@@ -3,7 +3,6 @@ package io.tenure.verification.simulator.invariant;
 import io.tenure.protocol.Keys;
 import io.tenure.protocol.RecordId;
 import io.tenure.protocol.log.Effect;
-import io.tenure.protocol.log.EffectKind;
 import io.tenure.protocol.log.LogRecord;
 import io.tenure.protocol.log.TransactionEntry;
 import io.tenure.protocol.map.PartitionConfig;
@@ -82,10 +81,7 @@ public final class IntentsFollowDecisions extends Invariant {
       case TransactionEntry.Intent intent -> {
         intent
             .mutations()
-            .forEach(
-                mutation ->
-                    checkUnlocked(
-                        id, Objects.requireNonNull(mutation.findKey()), /* expiry= */ false));
+            .forEach(mutation -> checkUnlocked(id, Objects.requireNonNull(mutation.findKey())));
         openIntents.put(id, intent);
       }
       case TransactionEntry.Decision decision -> addDecision(id, decision);
@@ -103,7 +99,7 @@ public final class IntentsFollowDecisions extends Invariant {
     }
     effects.stream()
         .filter(effect -> effect instanceof Effect.Put || effect instanceof Effect.KeyRemoval)
-        .forEach(effect -> checkUnlocked(id, effect.key(), effect.kind() == EffectKind.KEY_EXPIRE));
+        .forEach(effect -> checkUnlocked(id, effect.key()));
   }
 
   private void addDecision(RecordId id, TransactionEntry.Decision decision) {
@@ -143,16 +139,13 @@ public final class IntentsFollowDecisions extends Invariant {
         delivery.decisionIndex());
   }
 
-  /** A key that an intent only puts may expire, because the intent has not observed it. */
-  private void checkUnlocked(RecordId id, byte[] key, boolean expiry) {
+  private void checkUnlocked(RecordId id, byte[] key) {
     openIntents.forEach(
         (intentId, intent) -> {
           Stream<byte[]> lockedKeys =
               Stream.concat(
-                  Stream.concat(intent.sharedKeys().stream(), intent.ttlKeys().stream()),
-                  intent.mutations().stream()
-                      .filter(mutation -> !(expiry && mutation instanceof Mutation.Put))
-                      .map(Mutation::findKey));
+                  intent.sharedKeys().stream(), intent.mutations().stream().map(Mutation::findKey));
+
           checkCondition(
               lockedKeys.noneMatch(lockedKey -> Arrays.equals(lockedKey, key)),
               "record %s changes key %s, which intent %s has locked",

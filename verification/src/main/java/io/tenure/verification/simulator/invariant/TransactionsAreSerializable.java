@@ -123,12 +123,7 @@ public final class TransactionsAreSerializable extends Invariant {
       checkCommit(id, intents.get(new RecordId(partition, commit.prepareIndex())), changes);
     } else {
       step++;
-      for (Effect change : changes) {
-        // The expiry of a key that a decided intent replaces is no change.
-        if (!decidedKeys.contains(CommittedModel.decodeKey(change))) {
-          setValue(CommittedModel.decodeKey(change), getValue(change));
-        }
-      }
+      changes.forEach(change -> setValue(CommittedModel.decodeKey(change), getValue(change)));
       if (entry instanceof TransactionEntry.Decision decision) {
         stepsByTransactionId.put(id.toString(), step);
         decision.intents().stream()

@@ -170,6 +170,20 @@ class IntentWaitTest extends CrossPartitionScenario {
   }
 
   @Test
+  void expiresNoKeyThatAcknowledgedPutHasReplaced() {
+    awaitSuccess(client.putAsync(key, "brief", PutOptions.defaults().ttl(ofMillis(500))));
+    FeedReader reader = awaitSuccess(other.openFeedAsync(FeedOptions.fromLatest().prefix(key)));
+    FrameRules.Rule outcome = commitWithoutResolution(createWrite());
+    cluster.runFor(ofMillis(900));
+    outcome.remove();
+    cluster.runFor(ofSeconds(1));
+
+    assertThat(awaitSuccess(reader.pollAsync(ofSeconds(1))).orElseThrow().changes())
+        .map(Change::kind)
+        .containsExactly(Change.Kind.PUT);
+  }
+
+  @Test
   void refusesCallsWhileHomeIsUnavailableButNoneOfOtherKeys() {
     commitWithoutResolution(createWrite());
     SimulatedClient shortTimeoutHost =

@@ -123,6 +123,10 @@ final class TransactionVariants {
             .replaceSource(
                 "core.state.serving.KeySweeper", "&& !state.intents.delaysExpiry(key)", ""),
         new BrokenVariant(
+                "T6: a key expires before its decided put",
+                "IntentWaitTest.expiresNoKeyThatAcknowledgedPutHasReplaced")
+            .replaceSource(PARTICIPANT, "replacePutsByDeletes(prepare.part())", "prepare.part()"),
+        new BrokenVariant(
                 "T6: a delayed expiry is forgotten",
                 "IntentWaitTest.delaysExpiryOfTestedKeyUntilResolution")
             .replaceSource(
