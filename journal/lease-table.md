@@ -22,7 +22,7 @@ three are undone. A commit marks the rows for write-back, so a primary no longer
 The table now outlives a primary's period of serving, and so would the mark of an [unannounced grant](absent-waiters.md). A second primary could announce that grant, and the first, promoted again, would withdraw it.
 So the mark names its period of serving. `HoldStateTest.keepsAGrantThatAnEarlierPrimaryMayHaveAnnounced` covers it.
 
-Rows are their own hash and list nodes, a grant is its lock's entry, only contended locks have a queue, deadlines are in a binary heap, and consecutive rows share their owner's and holder's text.
+Rows are their own hash and list nodes, a grant is its lock's entry, only contended locks have a queue, deadlines are in a binary heap (since [replaced](lock-cycles.md)), and consecutive rows share their owner's and holder's text.
 
 ## Who pays
 

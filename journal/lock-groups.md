@@ -25,3 +25,5 @@ The second option would write one renewal for each partition, where this one wri
 ## Checks
 
 `LockGroupTest` runs in the simulator, with two broken variants, and the conformance suite runs four tests in each language on real processes. The random workloads have no groups: each member is an ordinary hold, which their invariants and `tenure check` cover.
+
+On real processes, a Java group of 500 locks in 16 partitions kept them all through `kill -9` of one node and a pause of 3 s of another. Revoking one lease ran its callback once. It also worked against nodes of 0.2.0, with single renewals.
