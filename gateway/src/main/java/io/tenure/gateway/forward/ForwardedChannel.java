@@ -46,6 +46,7 @@ final class ForwardedChannel implements ConnectionHandler {
   private int writeWindowBytes = Credit.INITIAL_WINDOW_BYTES;
   private int maxWindowBytes = ChannelWindow.UNLIMITED;
 
+  private boolean atCapacity;
   private long lastRound;
   private boolean accepted;
   private boolean closed;
@@ -180,11 +181,17 @@ final class ForwardedChannel implements ConnectionHandler {
 
   private void updateWindows() {
     int newMaxBytes = node.getChannelWindow().getWindowBytes();
-    if (newMaxBytes != maxWindowBytes) {
+    boolean newAtCapacity = node.getChannelWindow().isAtCapacity();
+    if (newMaxBytes != maxWindowBytes || newAtCapacity != atCapacity) {
       maxWindowBytes = newMaxBytes;
-      downstream.send(new Credit(/* forWrites= */ false, Math.min(readWindowBytes, newMaxBytes)));
-      downstream.send(new Credit(/* forWrites= */ true, Math.min(writeWindowBytes, newMaxBytes)));
+      atCapacity = newAtCapacity;
+      sendCredit(/* forWrites= */ false, readWindowBytes);
+      sendCredit(/* forWrites= */ true, writeWindowBytes);
     }
+  }
+
+  private void sendCredit(boolean forWrites, int nodeWindowBytes) {
+    downstream.send(new Credit(forWrites, Math.min(nodeWindowBytes, maxWindowBytes), atCapacity));
   }
 
   private void forwardCredit(Credit credit) {
@@ -193,7 +200,7 @@ final class ForwardedChannel implements ConnectionHandler {
     } else {
       readWindowBytes = credit.windowBytes();
     }
-    downstream.send(new Credit(credit.forWrites(), Math.min(credit.windowBytes(), maxWindowBytes)));
+    sendCredit(credit.forWrites(), credit.windowBytes());
   }
 
   private void refuseDiscardedFrame(ByteReader prefix) {

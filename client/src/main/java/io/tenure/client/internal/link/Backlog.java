@@ -42,8 +42,9 @@ final class Backlog {
     bytesInFlight += byteCount;
   }
 
-  void setCreditBytes(int byteCount) {
-    creditBytes = byteCount;
+  void setCredit(Credit credit) {
+    creditBytes = credit.windowBytes();
+    shedder.setNodeAtCapacity(credit.atCapacity());
   }
 
   /** One call may exceed the window. */
@@ -126,6 +127,7 @@ final class Backlog {
 
   void handleDisconnect() {
     creditBytes = Credit.INITIAL_WINDOW_BYTES;
+    shedder.setNodeAtCapacity(false);
     smallCalls.clear();
     largeCalls.clear();
   }

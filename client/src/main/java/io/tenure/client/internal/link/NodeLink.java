@@ -385,7 +385,7 @@ public final class NodeLink extends Link {
       }
       case FrameTypes.CREDIT -> {
         Credit credit = Credit.decode(body);
-        (credit.forWrites() ? writes : reads).setCreditBytes(credit.windowBytes());
+        (credit.forWrites() ? writes : reads).setCredit(credit);
         onWritable();
       }
       case FrameTypes.ROUTE_NOTICE -> {
