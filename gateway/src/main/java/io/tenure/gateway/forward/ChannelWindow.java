@@ -31,17 +31,7 @@ final class ChannelWindow {
   /** What the active callers may always have unanswered together. */
   private static final int MIN_TOTAL_BYTES = 16 << 10;
 
-  private static final int TICKS_PER_RATE_INTERVAL = 10;
-  private static final double RATE_DECAY_PER_INTERVAL = 0.9;
-
-  /** How long a node may be slow after the connection's start. */
-  private static final int WARM_UP_TICKS = 100;
-
   private int windowBytes = UNLIMITED;
-  private long connectedTicks;
-  private long intervalFrameCount;
-  private double peakFrameCount;
-  private boolean servingAtUsualRate;
   private long lastChangeNanos;
   private long lastSlowProbeNanos;
   private boolean lastProbeWasPrompt = true;
@@ -58,28 +48,6 @@ final class ChannelWindow {
 
   int getWindowBytes() {
     return windowBytes;
-  }
-
-  /** See {@link Credit#atCapacity}. */
-  boolean isAtCapacity() {
-    return windowBytes != UNLIMITED && servingAtUsualRate;
-  }
-
-  void startWarmUp() {
-    connectedTicks = 0;
-    servingAtUsualRate = false;
-  }
-
-  void recordNodeFrame() {
-    intervalFrameCount++;
-  }
-
-  void handleTick() {
-    if (++connectedTicks % TICKS_PER_RATE_INTERVAL == 0) {
-      peakFrameCount = Math.max(intervalFrameCount, peakFrameCount * RATE_DECAY_PER_INTERVAL);
-      servingAtUsualRate = connectedTicks > WARM_UP_TICKS && intervalFrameCount > peakFrameCount / 2;
-      intervalFrameCount = 0;
-    }
   }
 
   void startRound(long nowNanos) {

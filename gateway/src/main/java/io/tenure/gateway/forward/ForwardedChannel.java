@@ -46,7 +46,6 @@ final class ForwardedChannel implements ConnectionHandler {
   private int writeWindowBytes = Credit.INITIAL_WINDOW_BYTES;
   private int maxWindowBytes = ChannelWindow.UNLIMITED;
 
-  private boolean atCapacity;
   private long lastRound;
   private boolean accepted;
   private boolean closed;
@@ -181,17 +180,11 @@ final class ForwardedChannel implements ConnectionHandler {
 
   private void updateWindows() {
     int newMaxBytes = node.getChannelWindow().getWindowBytes();
-    boolean newAtCapacity = node.getChannelWindow().isAtCapacity();
-    if (newMaxBytes != maxWindowBytes || newAtCapacity != atCapacity) {
+    if (newMaxBytes != maxWindowBytes) {
       maxWindowBytes = newMaxBytes;
-      atCapacity = newAtCapacity;
-      sendCredit(/* forWrites= */ false, readWindowBytes);
-      sendCredit(/* forWrites= */ true, writeWindowBytes);
+      downstream.send(new Credit(/* forWrites= */ false, Math.min(readWindowBytes, newMaxBytes)));
+      downstream.send(new Credit(/* forWrites= */ true, Math.min(writeWindowBytes, newMaxBytes)));
     }
-  }
-
-  private void sendCredit(boolean forWrites, int nodeWindowBytes) {
-    downstream.send(new Credit(forWrites, Math.min(nodeWindowBytes, maxWindowBytes), atCapacity));
   }
 
   private void forwardCredit(Credit credit) {
@@ -200,7 +193,7 @@ final class ForwardedChannel implements ConnectionHandler {
     } else {
       readWindowBytes = credit.windowBytes();
     }
-    sendCredit(credit.forWrites(), credit.windowBytes());
+    downstream.send(new Credit(credit.forWrites(), Math.min(credit.windowBytes(), maxWindowBytes)));
   }
 
   private void refuseDiscardedFrame(ByteReader prefix) {

@@ -205,7 +205,6 @@ final class NodeConnection implements ConnectionHandler {
     if (connection == null) {
       return;
     }
-    channelWindow.handleTick();
     if (probePending && clock != null) {
       channelWindow.checkDelay(loop.getNanos());
     }
@@ -223,7 +222,6 @@ final class NodeConnection implements ConnectionHandler {
   public void onFrame(int type, ByteReader body) {
     silentTicks = 0;
     pool.recordFrame();
-    channelWindow.recordNodeFrame();
     if (clock != null && Objects.requireNonNull(multiplexer).handleFrame(type, body)) {
       return;
     }
@@ -282,7 +280,6 @@ final class NodeConnection implements ConnectionHandler {
     opened.prioritizeInput();
     opened.send(pool.createHello(Role.GATEWAY).withTargetNodeId(nodeId));
     connection = opened;
-    channelWindow.startWarmUp();
     multiplexer = new Multiplexer(loop, opened);
     probePending = true;
     probeNanos = loop.getNanos();

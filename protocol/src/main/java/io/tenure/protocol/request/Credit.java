@@ -12,16 +12,10 @@ import io.tenure.runtime.Message;
  *
  * @param forWrites selects the window. Writes that wait for the disks thus delay no read.
  * @param windowBytes counts each call's keys and values, plus {@link #CALL_OVERHEAD_BYTES}
- * @param atCapacity whether a gateway limits the window although the node is warm and serves at its
- *     usual rate. A small caller cannot tell that from its own few responses.
  */
-public record Credit(boolean forWrites, int windowBytes, boolean atCapacity) implements Message {
+public record Credit(boolean forWrites, int windowBytes) implements Message {
   public static final int INITIAL_WINDOW_BYTES = 4 << 20;
   public static final int CALL_OVERHEAD_BYTES = 128;
-
-  public Credit(boolean forWrites, int windowBytes) {
-    this(forWrites, windowBytes, /* atCapacity= */ false);
-  }
 
   @Override
   public int getType() {
@@ -32,12 +26,9 @@ public record Credit(boolean forWrites, int windowBytes, boolean atCapacity) imp
   public void encode(ByteWriter writer) {
     writer.writeBoolean(forWrites);
     writer.writeVarInt(windowBytes);
-    if (atCapacity) {
-      writer.writeBoolean(true);
-    }
   }
 
   public static Credit decode(ByteReader reader) {
-    return new Credit(reader.readBoolean(), reader.readVarInt(), reader.getRemaining() > 0 && reader.readBoolean());
+    return new Credit(reader.readBoolean(), reader.readVarInt());
   }
 }

@@ -42,9 +42,8 @@ final class Backlog {
     bytesInFlight += byteCount;
   }
 
-  void setCredit(Credit credit) {
-    creditBytes = credit.windowBytes();
-    shedder.setNodeAtCapacity(credit.atCapacity());
+  void setCreditBytes(int byteCount) {
+    creditBytes = byteCount;
   }
 
   /** One call may exceed the window. */
@@ -127,7 +126,6 @@ final class Backlog {
 
   void handleDisconnect() {
     creditBytes = Credit.INITIAL_WINDOW_BYTES;
-    shedder.setNodeAtCapacity(false);
     smallCalls.clear();
     largeCalls.clear();
   }

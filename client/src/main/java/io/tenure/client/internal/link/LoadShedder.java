@@ -37,7 +37,6 @@ final class LoadShedder {
   private long lastDelayNanos;
   private long warmUpEndNanos;
   private long overloadEndNanos;
-  private boolean nodeAtCapacity;
 
   /** The client's incomplete calls when the expected wait passed its limit, or 0. */
   private int initialCallCount;
@@ -52,11 +51,6 @@ final class LoadShedder {
   /** Notes a new connection, or a call that comes from another primary. */
   void startWarmUp(long nowNanos) {
     warmUpEndNanos = Math.max(warmUpEndNanos, nowNanos + WARM_UP_NANOS);
-  }
-
-  /** See {@link Credit#atCapacity}. */
-  void setNodeAtCapacity(boolean atCapacity) {
-    nodeAtCapacity = atCapacity;
   }
 
   /** Lets an overload last until {@code endNanos} at least, and returns its end. */
@@ -156,7 +150,7 @@ final class LoadShedder {
 
   /** Returns whether the node is probably slower than it will be soon. */
   private boolean isDisturbed(double bytesPerNano, long nowNanos) {
-    return !nodeAtCapacity && (nowNanos < warmUpEndNanos || bytesPerNano < peakBytesPerNano / 2);
+    return nowNanos < warmUpEndNanos || bytesPerNano < peakBytesPerNano / 2;
   }
 
   private boolean hasWaitedForOutage(Call call, long nowNanos) {

@@ -385,7 +385,7 @@ public final class NodeLink extends Link {
       }
       case FrameTypes.CREDIT -> {
         Credit credit = Credit.decode(body);
-        (credit.forWrites() ? writes : reads).setCredit(credit);
+        (credit.forWrites() ? writes : reads).setCreditBytes(credit.windowBytes());
         onWritable();
       }
       case FrameTypes.ROUTE_NOTICE -> {
