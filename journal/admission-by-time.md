@@ -83,7 +83,7 @@ at 400,000 calls a second, had a goodput of 161,000 to 237,000, a p99 of 0.5 to 
 | f941f987 | 1 | 4.0 / 28 | 3.6 / 14.3 | 10 / 50, no failure |
 | | 343 | 40 / 436 | Not reached | 103,000 and 793,000 |
 
-No lease was lost in these. One quiet pair cannot show that the production shape is no worse, and its medians were 0.6 to 0.8 ms higher. `ChannelWindow` has not run on real processes under many clients.
+No lease was lost in these. One quiet pair cannot show that the production shape is no worse, and its medians were 0.6 to 0.8 ms higher.
 
 ## The production shape at 76139054
 
@@ -105,6 +105,26 @@ Every run served 105,000 operations/s, failed no call, in the warm-up either, an
 
 **76139054 is probably slower.** Its median p99 is higher by 20% for gets, 24% for puts and 34% for remote fenced puts, and it uses 3% more CPU. The ranges overlap, but its two runs on a quiet host had a higher p99 than
 both such runs of 81454e76. No run was inside the limits. In all but two of the slow seconds an event loop was saturated. These runs do not show which change costs the time, and I took no profile.
+
+## Small clients on real processes
+
+```sh
+bench/saturation --nodes 3 --partitions 82 --server-cores 2 --gateways 4 --clients 3000 --readers 0 --scale 0.1 --warmup 26 --row 4 30000:4 160000:28 15000:12
+```
+
+One run each, on 14 reserved CPUs of a busy machine, with other changes between them. The ranges are over rows of 4 s. The first run's steps were 4 s longer.
+
+| Version | Goodput at 160,000 | Worst row's p99, s | Leases lost | Evictions |
+| --- | --- | --- | --- | --- |
+| `ChannelWindow`, and [calls without a session](calls-without-sessions.md) | 59,000 to 114,000 | 11.8 | 0 | 0 |
+| Also a hold of 1 s before the window rises, and shared route watches | 98,000 to 129,000 | 9.1 | 0 | 0 |
+| Also a flag in `Credit` that the node serves at its usual rate | 67,000 to 117,000 | 8.6 | 0 | 0 |
+
+The hold came from the simulator. With six partitions at 2,800 calls a second, one seed of two lost all 30 leases: a probe between two bursts was prompt, and the window doubled until the connection timed out. With the hold both seeds kept them.
+That was before the shared route watches, and no test shows that it is still needed.
+
+The p99 misses its target of 1 s. My guess was that a small client takes its falling share for a disturbance, and waits 10 s before it sheds. The flag overrode that rule and gained nothing, so the guess was wrong or incomplete.
+It is the commit "Tell small clients that their node is at its capacity", which a later one reverts.
 
 ## What remains
 

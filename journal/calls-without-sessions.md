@@ -49,3 +49,17 @@ After 500 ms of silence the gateway rejects starts.
 | A started channel was ready at once, so each call that was sent again marked it as down | After 2 s of silence, 8 calls made 315 attempts, and more made a livelock. One random seed in 100 found it, after 120 had passed |
 | Each client watched a stalled partition itself, now with a start, a keep and a close for each secondary | At five times the capacity of three simulated nodes, these were half of all frames. Goodput fell to 0 and all 30 leases were lost in two seeds of two, which had held with handshakes. With `SharedRouteWatches`, four seeds held at 1,800 calls a second (`OverloadOnsetTest`) |
 | Rejecting starts after 200 ms of silence | An overloaded node is silent for that long, and each rejection cost it a handshake |
+
+## Many clients on one machine
+
+`bench/many-clients`, on 32-core AMD EPYC virtual machines with a limit of 20,000 open files per process. [Sizing](../docs/sizing.md#gateways-and-clients) has the costs at 5,000 and 50,000 clients. Each row is one run.
+
+| Clients | Processes: nodes, gateways, clients | Result |
+| --- | --- | --- |
+| 13,000, on a busy machine | 3, 4, 2 | 3,250 clients moved in 0.9 s, and no lease was lost. 5.6 cores |
+| 50,000 | 4, 12, 6 | 4,170 clients moved in 1.7 s, and no lease was lost. 21 cores and 17 GiB |
+| 130,000 | 6, 29, 15 | Not all started within the 150 s that were left. The first 13,000 took 13.5 cores, because 50 lightly loaded processes batch nothing |
+| 130,000 without TLS | 6, 29, 15 | Not all started within 150 s, at a mean of 26 cores. No client logged a failure |
+
+CPU is the limit, not memory: at 400 µs/s per client, 130,000 need 51 cores. An idle client has about four packets a second, of which three are its probes of the gateway and their answers. A third of the client's own time is its timers.
+Heartbeats from the gateway would by estimate save 30% of the probes' packets, but could hide a link that fails in one direction, and were not built.
