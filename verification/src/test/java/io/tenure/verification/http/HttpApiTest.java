@@ -82,7 +82,7 @@ class HttpApiTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 600_000})
+  @ValueSource(ints = {1, 1 << 20})
   void listsEveryKeyOnceAcrossPages(int valueSize) throws IOException {
     String prefix = "scan-" + valueSize + "/";
     List<String> expectedKeys =
