@@ -380,7 +380,7 @@ public final class PeerLink implements FollowerLink {
 
   void close() {
     disconnect();
-    pongWaiters.requestTicks();
+    pongWaiters.requestTicks(this);
     heartbeatTarget.remove();
   }
 
@@ -424,7 +424,7 @@ public final class PeerLink implements FollowerLink {
     }
     catchUpQueue.startReads();
     commitNotices.handleTick();
-    pongWaiters.requestTicks();
+    pongWaiters.requestTicks(this);
   }
 
   /** The delay is sampled at the heartbeat rate while records flow, or while it is long. */
@@ -441,6 +441,7 @@ public final class PeerLink implements FollowerLink {
       Welcome welcome = type == FrameTypes.WELCOME ? Welcome.decode(body) : null;
       if (welcome != null && welcome.sender().equals(member)) {
         Objects.requireNonNull(connection).setFeatures(welcome.features());
+        recordActivity();
         completeHandshake();
       } else {
         disconnect();
@@ -490,7 +491,6 @@ public final class PeerLink implements FollowerLink {
   private void completeHandshake() {
     established = true;
     silenceTimeout.reset();
-    lastHeardRunningNanos = runningClock.getNanos();
     refused = false;
     deferPing();
     streams.forEach(FollowerStream::restart);

@@ -26,8 +26,11 @@ final class PongWaiters {
     }
   }
 
-  /** Gives the next tick to the waiting primaries, which then measure the delay. */
-  void requestTicks() {
-    waiters.forEach(waiter -> waiter.queue.requestTick());
+  /**
+   * Gives the next tick to the waiting primaries, which then measure the delay. It drops those that
+   * no longer wait, as after the peer's eviction.
+   */
+  void requestTicks(FollowerLink link) {
+    waiters.removeIf(waiter -> !waiter.queue.requestTickIfAwaiting(link));
   }
 }

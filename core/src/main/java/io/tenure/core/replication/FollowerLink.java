@@ -85,7 +85,7 @@ public interface FollowerLink {
 
   /**
    * Calls {@link ReplyQueue#handlePong} once a pong may confirm an observation at {@code
-   * pingSequence}, and {@link ReplyQueue#requestTick} at every tick until then.
+   * pingSequence}, and {@link ReplyQueue#requestTickIfAwaiting} at every tick until then.
    */
   void awaitPong(ReplyQueue queue, long pingSequence);
 }

@@ -110,9 +110,19 @@ public final class ReplyQueue {
     releaseReplies();
   }
 
-  /** Gives the primary the next tick. It needs none for a reply that is confirmed before then. */
-  public void requestTick() {
-    tickRequester.run();
+  /**
+   * Gives the primary the next tick if a reply still waits for {@code link}, and returns whether it
+   * did. A reply that is confirmed between two ticks needs none.
+   */
+  public boolean requestTickIfAwaiting(FollowerLink link) {
+    if (unconfirmedReplies.isEmpty()) {
+      awaitedLink = null;
+    }
+    boolean awaiting = link.equals(awaitedLink);
+    if (awaiting) {
+      tickRequester.run();
+    }
+    return awaiting;
   }
 
   void releaseReplies() {
@@ -171,7 +181,8 @@ public final class ReplyQueue {
       return true;
     }
     if (silentStream == null || silentStream.getLastAcknowledgement() == null) {
-      requestTick(); // It waits for a configuration or an acknowledgement, and both check it again.
+      // It waits for a configuration or an acknowledgement, and both check it again.
+      tickRequester.run();
     } else if (oldest && !silentStream.getLink().equals(awaitedLink)) {
       awaitedLink = silentStream.getLink();
       awaitedLink.awaitPong(this, reply.pingSequence);
