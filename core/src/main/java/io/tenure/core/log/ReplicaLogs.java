@@ -141,7 +141,11 @@ public final class ReplicaLogs {
         syncedLogs.add(entry.log);
       }
     }
-    syncedLogs.forEach(ReplicaLog::reportSync);
+    for (ReplicaLog l : syncedLogs) {
+      long t = System.nanoTime();
+      l.reportSync();
+      io.tenure.core.Hot.end(6, t);
+    }
     syncedLogs.clear();
     applyQueue.checkDueLogs(nowNanos);
   }
