@@ -52,10 +52,7 @@ final class ApplyQueue {
     long remainingCount = MIN_STEP_RECORDS + 2 * newRecordCount;
     newRecordCount = 0;
     while (remainingCount > 0 && hasDueLog(nowNanos)) {
-      ReplicaLog l = entries.remove().log();
-      long t = io.tenure.core.Hot.start(3, l.getPartition());
-      remainingCount -= Math.max(1, l.applyDeferredRecords());
-      io.tenure.core.Hot.end(3, t);
+      remainingCount -= Math.max(1, entries.remove().log().applyDeferredRecords());
     }
     stepScheduled = hasDueLog(nowNanos);
     if (stepScheduled) {

@@ -141,11 +141,7 @@ public final class ReplicaLogs {
         syncedLogs.add(entry.log);
       }
     }
-    for (ReplicaLog l : syncedLogs) {
-      long t = System.nanoTime();
-      l.reportSync();
-      io.tenure.core.Hot.end(6, t);
-    }
+    syncedLogs.forEach(ReplicaLog::reportSync);
     syncedLogs.clear();
     applyQueue.checkDueLogs(nowNanos);
   }

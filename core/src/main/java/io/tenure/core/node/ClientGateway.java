@@ -181,13 +181,6 @@ final class ClientGateway implements Acceptor.Service {
   }
 
   private void routeCall(PendingCall call) {
-    int k = call.getRequest().operation().isWrite() ? 1 : 0;
-    long t = io.tenure.core.Hot.start(k, call.getRequest().partition());
-    routeCall2(call);
-    io.tenure.core.Hot.end(k, t);
-  }
-
-  private void routeCall2(PendingCall call) {
     call.endStage(ClientCall.Stage.QUEUE);
     int partition = call.getRequest().partition();
     if (call.relayed && relay.canRelay(partition)) {

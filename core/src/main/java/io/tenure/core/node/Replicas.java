@@ -177,7 +177,6 @@ public final class Replicas implements CommittedLogs {
       lastAttachedNanos = nowNanos;
     }
     diskLoad.handleTick();
-    io.tenure.core.Hot.tick();
     peers.handleTick(nowNanos);
     for (int partition : logs.getStore().takeDamagedPartitions()) {
       getReplica(partition).getTransfer().restoreHistory();
@@ -583,7 +582,6 @@ public final class Replicas implements CommittedLogs {
               startNanos);
       replicasByPartition[partition] = replica;
       replicas.add(replica);
-      io.tenure.core.Hot.REPLICAS[partition] = replica;
       replica.applyConfig();
     }
     return replica;

@@ -453,11 +453,9 @@ public final class PeerLink implements FollowerLink {
     switch (type) {
       case FrameTypes.ACKNOWLEDGEMENT -> {
         Acknowledgement acknowledgement = Acknowledgement.decode(body);
-        long t = System.nanoTime();
         peers
             .getReplica(acknowledgement.partition())
             .handleAcknowledgement(member, acknowledgement);
-        io.tenure.core.Hot.end(4, t);
       }
       case FrameTypes.GRANT_ANSWER -> peers.getGrantHandler().onAnswer(body);
       case FrameTypes.PONG -> handlePong(Pong.decode(body));

@@ -97,15 +97,11 @@ final class PeerSession implements PrimaryLink {
     switch (type) {
       case FrameTypes.APPEND -> {
         Append append = Append.decode(body);
-        long t = io.tenure.core.Hot.start(2, append.partition());
         peers.getReplica(append.partition()).handleAppend(this, append);
-        io.tenure.core.Hot.end(2, t);
       }
       case FrameTypes.COMMIT_NOTICE -> {
         for (CommitNotice.Entry entry : CommitNotice.decode(body).entries()) {
-          long t = System.nanoTime();
           peers.getReplica(entry.partition()).handleCommitNotice(this, entry);
-          io.tenure.core.Hot.end(5, t);
         }
       }
       case FrameTypes.DIGEST, FrameTypes.DIGEST_CONFIRMATION -> {

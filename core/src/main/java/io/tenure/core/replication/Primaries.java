@@ -40,14 +40,7 @@ public final class Primaries {
     this.runningClock = runningClock;
     this.rebuildLimiter = rebuildLimiter;
     this.advisorFactory = advisorFactory;
-    this.unsentPrimaries =
-        new DeferredBatch<>(
-            node.loop(),
-            p -> {
-              long t = System.nanoTime();
-              p.sendRecords();
-              io.tenure.core.Hot.end(7, t);
-            });
+    this.unsentPrimaries = new DeferredBatch<>(node.loop(), Primary::sendRecords);
   }
 
   /** Returns whether the last tick found a commit or a read that has long been waiting. */
