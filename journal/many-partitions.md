@@ -45,7 +45,7 @@ With 16,384, the rows also lie in 160,000 small arrays that the collector copies
 
 ## A prefetch did not help
 
-Each replica got an array of the 20 to 55 objects that a get, a write, an append or an applied record uses, and a loop read their headers first. It was switched every 200 ms within one run.
+Each replica got an array of the 20 to 55 objects that a get, a write, an append or an applied record uses, and a loop read their headers first. It was switched every 200 ms within one run (the commit "Try a prefetch of each partition's objects", which the next one reverts).
 
 | ns per event, one node, the last full 10 s | Without | With |
 | --- | --- | --- |
