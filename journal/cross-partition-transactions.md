@@ -39,3 +39,29 @@ A transaction took the keys of one partition. Moving an order between two lines,
 
 ## Figures
 
+`tools/bench/JobCalls.java` with `-Dcross-partition=true` against `tenure dev` (three nodes, 64 partitions, no TLS), on one idle VM with 32 AMD EPYC cores, at bd3e6a31. One call is in flight.
+Each cell has the range of three runs' medians, in ms. The first run timed out before Go, Python and the large values.
+
+| Call | Put | Puts in two partitions |
+| --- | --- | --- |
+| Java, 100 B, random keys among 100,000, three rounds per run | 0.68 to 0.88 | 1.82 to 2.21 |
+| Java, 100 B, the same keys | 0.67 to 0.81 | 1.46 to 1.91 |
+| HTTP, 100 B, before the gateway's code is compiled | 2.9 to 4.1 | 3.1 to 4.0 |
+| Go, 100 B | 1.7 to 1.9 | 2.3 to 2.5 |
+| Python, 100 B | 1.7 to 1.8 | 2.4 |
+| Command, with the start of a JVM | 672 to 723 | 674 to 743 |
+| Java, 1 MiB for each key | 7.3 to 8.0 | 14 to 16 |
+| HTTP, 1 MiB | 9.7 to 9.8 | 30 |
+| Go, 1 MiB, with the adapter's hexadecimal values | 34 to 35 | 63 to 69 |
+| Python, 1 MiB, likewise | 17 to 19 | 64 to 66 |
+
+The target was 2.5 puts. With random keys the nine rounds took 2.36 to 2.76, and their median 2.47, so it is met without a margin. With the same keys they took 1.98 to 2.55.
+The difference is probably the prepare's load of a row that is not cached; it was not profiled. That load could overlap the intent's commit if the TTL were not part of the intent.
+Large values take over three puts through HTTP and Python: there are two of them, and a transaction's body is JSON while a put's is raw.
+
+| Java, 100 B | Result |
+| --- | --- |
+| A get; a read of 2 partitions; of 32 | 0.36 to 0.50 ms; 0.90 to 1.07 ms; 1.6 to 2.1 ms |
+| Puts in 32 partitions | 3.1 to 4.1 ms |
+| 32 threads, 2 of 100,000 keys | 9,300 to 11,500 transactions/s |
+| 32 threads, 2 of 10 keys | 1,600 to 1,800 transactions/s, none failed |
