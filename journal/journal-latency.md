@@ -34,6 +34,8 @@ modification time has changed; without a file system journal, `fdatasync` does n
 | Overlapping syncs, or a sync thread that takes the next batch without the loop | By the numbers above they save about 250 µs of a put's 2.6 ms on a disk of its own. They raise the sync rate by half, which a shared disk cannot serve, and each sync costs 86 µs of CPU |
 | A pause after each sync, in proportion to the disk's queue | See below: less CPU, but more latency |
 | Pacing by `sync_file_range`, and the flush through an unmodified file | It would avoid the inode's write, but no file system promises that it is durable |
+| Cutting RocksDB's tables between the keys and the index's journal | With 18 million keys, compactions took 39 s over 40 checkpoints, against 34 s. Nearly all of it is the preload's backlog; later they take 0.6 s per six checkpoints |
+| LZ4 with an acceleration of 4 for the archive | 28% less time for 2% more bytes of JSON. But a repair compresses a block again, and must get the same bytes |
 | Secondaries keep values only in the archive | Write-back and archive take 2.8 µs of an operation's 35, none on the loop, and half of that would remain. Retention would have to copy the live values out of each file, and a promoted node would read a 32 KiB block per miss |
 
 The pause was tried in a program of 30 lines: each thread syncs the records that have arrived, 2,000 per second, and then pauses for `k` times the mean sync's excess over 0.4 ms. One run of 2.5 s each.

@@ -18,22 +18,20 @@ final class DirtyRows {
   private final Keyspace keyspace;
   private final RowCache cache;
   private final StateStore store;
-  private final Runnable onUnindexedRowsWritten;
 
-  /** The drained rows that are neither indexed nor written, oldest first. */
+  /** The unindexed rows that are not written yet, newest batch first. */
   private final ArrayDeque<UnindexedRows> unwrittenBatches = new ArrayDeque<>(0);
 
   private List<RowSegment> segments = new ArrayList<>();
 
-  /** Lists all dirty rows, or is null if all are indexed. */
+  /** The first of {@link #unwrittenBatches}, until it is drained. */
   private @Nullable UnindexedRows unindexedRows;
 
   private @Nullable RowSegment openSegment;
   private int openSegmentIndex;
   private long byteCount;
 
-  DirtyRows(Keyspace keyspace, RowCache cache, StateStore store, Runnable onUnindexedRowsWritten) {
-    this.onUnindexedRowsWritten = onUnindexedRowsWritten;
+  DirtyRows(Keyspace keyspace, RowCache cache, StateStore store) {
     this.store = store;
     this.keyspace = keyspace;
     this.cache = cache;
@@ -41,10 +39,6 @@ final class DirtyRows {
 
   long getByteCount() {
     return byteCount;
-  }
-
-  boolean isEmpty() {
-    return segments.isEmpty();
   }
 
   /** Appends a row that the caller adds to the index, and returns its address. */
@@ -58,26 +52,37 @@ final class DirtyRows {
   void appendUnindexedRow(int hash, byte[] key, Row row) {
     if (unindexedRows == null) {
       unindexedRows = new UnindexedRows(segments);
+      unwrittenBatches.addFirst(unindexedRows);
     }
     int segmentIndex = findSegmentIndex(key, row);
     RowSegment segment = segments.get(segmentIndex);
     segment.indexed = false;
+    segment.listed = true;
     unindexedRows.addRow(
         hash,
         segmentIndex,
         segment.appendRow(/* tableId= */ 0, hash, key, row, RowSegment.UNKNOWN_DEADLINE));
   }
 
-  /** Passes each unindexed row that the store may lack to {@code indexer}, oldest first. */
-  void indexRows(UnindexedRows.RowVisitor indexer) {
-    if (unindexedRows != null) {
-      unwrittenBatches.add(unindexedRows);
-      unindexedRows = null;
+  /** Keeps the rows of {@link #appendRow} out of the segments of unindexed rows. */
+  void closeSegment() {
+    openSegment = null;
+  }
+
+  /** Returns whether the store may lack a row of {@link #appendUnindexedRow}. */
+  boolean hasUnindexedRows() {
+    return !unwrittenBatches.isEmpty();
+  }
+
+  /** Returns the address of the last of those rows that has {@code key}, or {@code NO_ADDRESS}. */
+  long findUnindexedAddress(int hash, byte[] key) {
+    for (UnindexedRows rows : unwrittenBatches) {
+      long address = rows.findAddress(hash, key);
+      if (address != RowIndex.NO_ADDRESS) {
+        return address;
+      }
     }
-    for (UnindexedRows rows; (rows = unwrittenBatches.poll()) != null; ) {
-      rows.getSegments().forEach(segment -> segment.indexed = true);
-      rows.visitRows(indexer);
-    }
+    return RowIndex.NO_ADDRESS;
   }
 
   /** Returns the index of a segment with space for the row. */
@@ -99,9 +104,13 @@ final class DirtyRows {
     return segments.size() - 1;
   }
 
-  /** Frees a dedicated segment whose row was replaced, unless the writer still needs it. */
-  void releaseLargeValue(RowSegment segment) {
-    if (segment.dedicated && segment.state != State.WRITING) {
+  /** Drops a row of this table that a dirty row has replaced, unless the writer still needs it. */
+  void discardRow(RowSegment segment, int offset) {
+    if (segment.state == State.WRITING) {
+      return;
+    }
+    segment.markSuperseded(offset);
+    if (segment.dedicated && !segment.listed) {
       int releasedBytes = segment.releaseArray();
       cache.addBytes(-releasedBytes);
       byteCount -= segment.state == State.DIRTY ? releasedBytes : 0;
@@ -121,13 +130,7 @@ final class DirtyRows {
     batch.addChange(target -> writeRows(drained, unindexed, hasDeadlines, target));
     batch.addCallback(() -> drained.forEach(segment -> cache.addWrittenSegment(segment, isRead)));
     if (unindexed != null) {
-      unwrittenBatches.add(unindexed);
-      batch.addCallback(
-          () -> {
-            if (unwrittenBatches.remove(unindexed)) {
-              onUnindexedRowsWritten.run();
-            }
-          });
+      batch.addCallback(() -> unwrittenBatches.removeLastOccurrence(unindexed));
     }
     batch.addBytes(byteCount);
     segments = new ArrayList<>();
@@ -144,16 +147,18 @@ final class DirtyRows {
       StateStore.Batch batch) {
     SortedRows presentRows = new SortedRows();
     UnindexedRows.RowVisitor writer =
-        (segment, offset) -> writeRow(segment, offset, hasDeadlines, presentRows, batch);
+        (segment, offset) -> {
+          if (!segment.isSuperseded(offset)) {
+            writeRow(segment, offset, hasDeadlines, presentRows, batch);
+          }
+        };
     if (unindexed != null) {
       unindexed.visitLatestRows(writer);
-    } else {
-      for (RowSegment segment : drained) {
-        for (int offset = 0; offset < segment.endOffset; offset = segment.getNextOffset(offset)) {
-          if (!segment.isSuperseded(offset)) {
-            writer.visitRow(segment, offset);
-          }
-        }
+    }
+    for (RowSegment segment : drained) {
+      int endOffset = segment.listed ? 0 : segment.endOffset;
+      for (int offset = 0; offset < endOffset; offset = segment.getNextOffset(offset)) {
+        writer.visitRow(segment, offset);
       }
     }
     presentRows.writeRows(keyspace, batch);

@@ -64,6 +64,9 @@ final class RowSegment {
   /** False while the {@link RowIndex} has had none of the rows. */
   boolean indexed = true;
 
+  /** Whether an {@link UnindexedRows} lists the rows, and so needs their keys. */
+  boolean listed;
+
   /** The size with which this segment joined its eviction queue. */
   int queuedBytes;
 
@@ -167,8 +170,11 @@ final class RowSegment {
   }
 
   boolean hasKey(int offset, long tableId, byte[] key) {
-    return getLong(offset + TABLE_ID) == tableId
-        && Arrays.equals(array, offset + HEADER_BYTES, getValueOffset(offset), key, 0, key.length);
+    return getLong(offset + TABLE_ID) == tableId && hasKey(offset, key);
+  }
+
+  boolean hasKey(int offset, byte[] key) {
+    return Arrays.equals(array, offset + HEADER_BYTES, getValueOffset(offset), key, 0, key.length);
   }
 
   boolean hasSameKey(int offset, RowSegment other, int otherOffset) {

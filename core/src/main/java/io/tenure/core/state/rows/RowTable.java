@@ -15,11 +15,12 @@ import org.jspecify.annotations.Nullable;
  * here. A loaded key that is not pinned stays loaded until the next {@link RowCache#evictRows}.
  *
  * <p>A table that does not serve only appends its changed rows, and the writer selects the last row
- * of each key. The first read indexes those that the store may lack. See
+ * of each key. After a promotion, each key enters the index when it is first used. See
  * journal/secondary-apply.md.
  */
 public final class RowTable {
   private static final int PARTITION_MULTIPLIER = 0x9E3779B9;
+  private static final long NO_ID = 0;
 
   /**
    * A table stays indexed if one in this many of its changes has a TTL. The writer would otherwise
@@ -37,10 +38,13 @@ public final class RowTable {
   /** A cached row belongs to this table only while it has this id. */
   private long id;
 
+  /** The id before indexing ended, until all of its rows are written. */
+  private long previousId = NO_ID;
+
   private boolean serving = true;
 
-  /** Whether the index has every row that the store may lack. */
-  private boolean indexing = true;
+  /** Whether changed rows enter the index. If not, no cached row has {@link #id}. */
+  private boolean indexing;
 
   /** If false, the written rows displace no others. */
   private boolean readSinceWriteBack;
@@ -55,15 +59,12 @@ public final class RowTable {
     this.cache = cache;
     this.id = cache.allocateTableId();
     this.pinnedKeys = new EntryMap<>(cache.hashSeed);
-    this.dirtyRows = new DirtyRows(keyspace, cache, store, this::abandonCachedRows);
+    this.dirtyRows = new DirtyRows(keyspace, cache, store);
   }
 
   /** Sets whether reads are expected. It affects only the speed. */
   public void setServing(boolean newServing) {
     serving = newServing;
-    if (!serving && dirtyRows.isEmpty()) {
-      updateIndexing();
-    }
   }
 
   /** Returns the committed row of a loaded key. Later changes do not affect the result. */
@@ -74,7 +75,7 @@ public final class RowTable {
     if (pinnedRow != null && pinnedRow.hasValue()) {
       return pinnedRow;
     }
-    long address = cache.index.findAddress(hash, id, key.bytes);
+    long address = findAddress(hash, key.bytes);
     if (address == NO_ADDRESS && pinnedRow != null) {
       return pinnedRow;
     }
@@ -138,7 +139,7 @@ public final class RowTable {
   public void drainChanges(StoreBatch batch, boolean hasDeadlines) {
     dirtyRows.drainRows(batch, readSinceWriteBack, hasDeadlines);
     readSinceWriteBack = false;
-    updateIndexing();
+    updateIndexing(batch);
     changeCount = 0;
     deadlineCount = 0;
   }
@@ -147,37 +148,43 @@ public final class RowTable {
     return indexing;
   }
 
-  /** Indexing may end only while no row is dirty. */
-  private void updateIndexing() {
+  /** Called when {@code batch} has taken all dirty rows. */
+  private void updateIndexing(StoreBatch batch) {
     if (serving
         || pinnedKeys.getSize() > 0
         || deadlineCount > changeCount / MAX_CHANGES_PER_DEADLINE) {
-      startIndexing();
-    } else {
+      indexing = true;
+    } else if (indexing && previousId == NO_ID && !dirtyRows.hasUnindexedRows()) {
       indexing = false;
+      previousId = id;
+      id = cache.allocateTableId();
+      batch.addCallback(() -> previousId = NO_ID);
     }
   }
 
-  private void startIndexing() {
-    indexing = true;
-    dirtyRows.indexRows(this::indexRow);
+  /**
+   * Returns the address of the latest row of {@code key}, which is then in the index. Returns
+   * {@link RowIndex#NO_ADDRESS} only if the store has that row.
+   */
+  private long findAddress(int hash, byte[] key) {
+    long address = cache.index.findAddress(hash, id, key);
+    return address != NO_ADDRESS || (previousId == NO_ID && !dirtyRows.hasUnindexedRows())
+        ? address
+        : indexEarlierRow(hash, key);
   }
 
-  private void indexRow(RowSegment segment, int offset) {
-    int hash = segment.getHash(offset);
-    long address = RowCache.createAddress(segment, offset);
-    long previousAddress = cache.index.findAddress(hash, id, segment.copyKey(offset));
-    segment.setTableId(offset, id);
-    if (previousAddress == NO_ADDRESS) {
+  private long indexEarlierRow(int hash, byte[] key) {
+    long address = dirtyRows.findUnindexedAddress(hash, key);
+    if (address != NO_ADDRESS) {
+      cache.getSegment(address).indexed = true;
       cache.index.addAddress(hash, address);
-    } else {
-      replaceRow(hash, previousAddress, address);
+    } else if (previousId != NO_ID) {
+      address = cache.index.findAddress(hash, previousId, key);
     }
-  }
-
-  /** The store now has newer rows than the index, and all rows that the index has are written. */
-  private void abandonCachedRows() {
-    id = cache.allocateTableId();
+    if (address != NO_ADDRESS) {
+      cache.getSegment(address).setTableId(RowCache.getOffset(address), id);
+    }
+    return address;
   }
 
   /**
@@ -188,7 +195,7 @@ public final class RowTable {
     readSinceWriteBack = true;
     int hash = computeHash(key);
     PinnedKey pinned = findPinnedKey(key, hash);
-    long address = cache.index.findAddress(hash, id, key.bytes);
+    long address = findAddress(hash, key.bytes);
     if (address != NO_ADDRESS) {
       cache.getSegment(address).addUses(RowCache.getOffset(address), 1);
     } else if ((pinned == null || !pinned.isAwaited()) && !cache.needsEviction()) {
@@ -242,7 +249,7 @@ public final class RowTable {
   /** Keeps the committed row of an awaited key. Returns false if only the store has it. */
   boolean pinCommittedRow(PinnedKey pinned) {
     if (!pinned.isLoaded()) {
-      long address = cache.index.findAddress(pinned.hash, id, pinned.key.bytes);
+      long address = findAddress(pinned.hash, pinned.key.bytes);
       if (address == NO_ADDRESS) {
         return false;
       }
@@ -285,7 +292,7 @@ public final class RowTable {
 
   /** Returns the address of the row. A change of a cached key counts as a use. */
   private long writeDirtyRow(Key key, int hash, Row row, @Nullable Row pinnedRow) {
-    long previousAddress = cache.index.findAddress(hash, id, key.bytes);
+    long previousAddress = findAddress(hash, key.bytes);
     if (previousAddress == NO_ADDRESS) {
       long address =
           dirtyRows.appendRow(
@@ -309,22 +316,12 @@ public final class RowTable {
             ? previous.getStoredDeadlineMicros(previousOffset)
             : previous.getDeadlineMicros(previousOffset);
     long address = dirtyRows.appendRow(id, hash, key.bytes, row, storedDeadlineMicros);
-    replaceRow(hash, previousAddress, address);
-    dirtyRows.releaseLargeValue(previous);
-    return address;
-  }
-
-  private void replaceRow(int hash, long previousAddress, long address) {
-    RowSegment previous = cache.getSegment(previousAddress);
-    int previousOffset = RowCache.getOffset(previousAddress);
     cache
         .getSegment(address)
         .addUses(RowCache.getOffset(address), previous.getUseCount(previousOffset));
     cache.index.replaceAddress(hash, previousAddress, address);
-    // The writer still needs the rows of its batch.
-    if (previous.state != RowSegment.State.WRITING) {
-      previous.markSuperseded(previousOffset);
-    }
+    dirtyRows.discardRow(previous, previousOffset);
+    return address;
   }
 
   /** During a load the value stays, by which {@link #completeLoad} recognizes a newer row. */
@@ -338,7 +335,8 @@ public final class RowTable {
   /** Every use of the index starts here. */
   private @Nullable PinnedKey findPinnedKey(Key key, int hash) {
     if (!indexing) {
-      startIndexing();
+      indexing = true;
+      dirtyRows.closeSegment();
     }
     PinnedKey pinned = pinnedKeys.findFirst(hash);
     while (pinned != null && (pinned.hash != hash || !pinned.key.equals(key))) {

@@ -5,11 +5,12 @@ import java.util.Objects;
 import org.agrona.collections.LongArrayList;
 
 /**
- * The rows of one batch that the {@link RowIndex} lacks, in the order of their changes. A key can
- * have several.
+ * The rows of one batch that were appended without the {@link RowIndex}, in the order of their
+ * changes. A key can have several.
  */
 final class UnindexedRows {
   private static final int SEGMENT_INDEX_BITS = Integer.SIZE - RowCache.OFFSET_BITS;
+  private static final int[] NO_LINKS = {};
 
   interface RowVisitor {
     void visitRow(RowSegment segment, int offset);
@@ -19,6 +20,10 @@ final class UnindexedRows {
 
   /** Each has a row's hash, the index of its segment in {@link #segments}, and its offset. */
   private final LongArrayList entries = new LongArrayList();
+
+  // Hash chains, newest first, which the first search builds. A link is an entry's index plus 1.
+  private int[] buckets = NO_LINKS;
+  private int[] links = NO_LINKS;
 
   UnindexedRows(List<RowSegment> segments) {
     this.segments = segments;
@@ -32,14 +37,31 @@ final class UnindexedRows {
             | offset >>> RowSegment.ALIGNMENT_BITS);
   }
 
-  List<RowSegment> getSegments() {
-    return segments;
+  /**
+   * Returns the address of the last row of {@code key}, or {@link RowIndex#NO_ADDRESS}. No row may
+   * be added afterwards.
+   */
+  long findAddress(int hash, byte[] key) {
+    if (links.length == 0) {
+      linkEntries();
+    }
+    for (int link = buckets[hash & (buckets.length - 1)]; link != 0; link = links[link - 1]) {
+      long entry = entries.getLong(link - 1);
+      if (getHash(entry) == hash && getSegment(entry).hasKey(RowCache.getOffset(entry), key)) {
+        return RowCache.createAddress(getSegment(entry), RowCache.getOffset(entry));
+      }
+    }
+    return RowIndex.NO_ADDRESS;
   }
 
-  /** Visits every row, oldest first. */
-  void visitRows(RowVisitor visitor) {
-    for (int i = 0; i < entries.size(); i++) {
-      visitEntry(entries.getLong(i), visitor);
+  /** Reads no row, and so takes a few nanoseconds for each. */
+  private void linkEntries() {
+    buckets = new int[Integer.highestOneBit(entries.size()) * 2];
+    links = new int[entries.size()];
+    for (int i = 0; i < links.length; i++) {
+      int bucketIndex = getHash(entries.getLong(i)) & (buckets.length - 1);
+      links[i] = buckets[bucketIndex];
+      buckets[bucketIndex] = i + 1;
     }
   }
 
@@ -56,13 +78,9 @@ final class UnindexedRows {
       }
       if (slots[slotIndex] == 0) {
         slots[slotIndex] = i + 1;
-        visitEntry(entry, visitor);
+        visitor.visitRow(getSegment(entry), RowCache.getOffset(entry));
       }
     }
-  }
-
-  private void visitEntry(long entry, RowVisitor visitor) {
-    visitor.visitRow(getSegment(entry), RowCache.getOffset(entry));
   }
 
   private boolean hasSameKey(long entry, long other) {

@@ -9,6 +9,7 @@ import io.tenure.core.state.format.StoreBatch;
 import io.tenure.protocol.LeaseIds;
 import io.tenure.simulation.MemoryStateStore;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -216,25 +217,37 @@ class RowCacheTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 1, 2})
+  @ValueSource(ints = {0, 1, 2, 3})
   void promotedTableReadsLatestRowWithoutWaitingForWriter(int writtenBatchCount) {
-    commitValue(table, createKey(0), 10);
-    commitValue(table, createKey(1), 10);
-    writeBatch(drainChanges(table));
-    table.setServing(false);
-    Row first = commitValue(table, createKey(0), 10);
-    commitValue(table, createKey(1), 10);
-    StoreBatch firstBatch = drainChanges(table);
-    Row second = commitValue(table, createKey(1), 10);
-    StoreBatch secondBatch = drainChanges(table);
-    Row dirty = commitValue(table, createKey(2), 10);
-    List.of(firstBatch, secondBatch).subList(0, writtenBatchCount).forEach(this::writeBatch);
+    List<Row> expectedRows = new ArrayList<>();
+    List<StoreBatch> batches = new ArrayList<>();
+    // Batch i has the last row of key i. Only the first is indexed, and the last stays dirty.
+    for (int i = 0; i < 4; i++) {
+      expectedRows.add(commitValue(table, createKey(i), 10));
+      commitValue(table, createKey(i + 1), 10);
+      table.setServing(false);
+      if (i < 3) {
+        batches.add(drainChanges(table));
+      }
+    }
+    batches.subList(0, writtenBatchCount).forEach(this::writeBatch);
 
     table.setServing(true);
-    assertThat(countCachedRows(table, 3)).isEqualTo(3 - writtenBatchCount);
-    assertSameRow(readRow(table, createKey(0)), first);
-    assertSameRow(readRow(table, createKey(1)), second);
-    assertSameRow(readRow(table, createKey(2)), dirty);
+    assertThat(countCachedRows(table, 4)).isEqualTo(4 - writtenBatchCount);
+    for (int i = 0; i < 4; i++) {
+      assertSameRow(readRow(table, createKey(i)), expectedRows.get(i));
+    }
+  }
+
+  @Test
+  void promotionIndexesOnlyKeysThatAreUsed() {
+    table.setServing(false);
+    List<Row> rows =
+        IntStream.range(0, 1000).mapToObj(i -> commitValue(table, createKey(i), 10)).toList();
+
+    table.setServing(true);
+    assertSameRow(readRow(table, createKey(7)), rows.get(7));
+    assertThat(cache.index.getRowCount()).isOne();
   }
 
   @Test
