@@ -64,6 +64,9 @@ public interface Connection {
    */
   default void prioritizeInput() {}
 
+  /** Counts the frames of a prioritized connection as requests, by whose rate a loop is paced. */
+  default void countInputAsRequests() {}
+
   /**
    * Lets another thread do the socket calls and the encryption of an accepted connection with bulk
    * output. Events still arrive on the event loop.

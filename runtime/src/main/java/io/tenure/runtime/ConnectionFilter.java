@@ -56,6 +56,11 @@ public abstract class ConnectionFilter implements Connection, ConnectionHandler 
   }
 
   @Override
+  public void countInputAsRequests() {
+    connection.countInputAsRequests();
+  }
+
+  @Override
   public void offloadSocket() {
     connection.offloadSocket();
   }

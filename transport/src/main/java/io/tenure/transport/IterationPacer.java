@@ -9,6 +9,9 @@ import java.util.concurrent.TimeUnit;
  * <p>Callers that wait for each response would lose throughput to the delay. So each cycle measures
  * the request rate for one window without pacing and one with it, and continues to pace only if the
  * rate held.
+ *
+ * <p>A loop that waits for a CPU at each wake-up paces at lower rates too, and with a longer
+ * period.
  */
 final class IterationPacer {
   static final long MIN_PERIOD_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
@@ -20,6 +23,16 @@ final class IterationPacer {
   private static final int WINDOWS_PER_CYCLE = 25;
   private static final double MIN_REQUESTS_PER_SECOND = 20_000;
   private static final double MIN_PACED_RATE_FRACTION = 0.85;
+
+  // A machine that is short of CPUs. The longer window has enough requests to compare rates.
+  static final long MAX_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+  private static final long MIN_CONTENDED_PERIOD_NANOS = TimeUnit.MICROSECONDS.toNanos(400);
+  private static final int CPU_WAITS_PER_PERIOD = 5;
+  private static final long CONTENDED_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  private static final double MIN_CONTENDED_REQUESTS_PER_SECOND = 1_500;
+
+  /** A moving average of the period that the waits for a CPU justify. */
+  private long contendedPeriodNanos;
 
   private long windowStartNanos;
   private int windowIndex;
@@ -35,16 +48,25 @@ final class IterationPacer {
     windowRequestCount++;
   }
 
+  /** Adds the mean time for which the loop has recently been runnable before it got a CPU. */
+  void recordCpuWait(long waitNanos) {
+    long targetNanos = Math.min(MAX_PERIOD_NANOS, CPU_WAITS_PER_PERIOD * waitNanos);
+    contendedPeriodNanos += (targetNanos - contendedPeriodNanos) / 4;
+  }
+
+  private boolean isContended() {
+    return contendedPeriodNanos >= MIN_CONTENDED_PERIOD_NANOS;
+  }
+
   /** Ends the iteration from {@code startNanos} to {@code nowNanos}, and returns the next start. */
   long computeWakeNanos(long startNanos, long nowNanos) {
-    if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
+    if (nowNanos - windowStartNanos >= (isContended() ? CONTENDED_WINDOW_NANOS : WINDOW_NANOS)) {
       completeWindow(windowRequestCount * 1e9 / (nowNanos - windowStartNanos));
       windowRequestCount = 0;
       windowStartNanos = nowNanos;
     }
-    return pacing
-        ? Math.max(nowNanos, startNanos + MIN_PERIOD_NANOS - TIMER_SLACK_NANOS)
-        : nowNanos;
+    long periodNanos = isContended() ? contendedPeriodNanos : MIN_PERIOD_NANOS;
+    return pacing ? Math.max(nowNanos, startNanos + periodNanos - TIMER_SLACK_NANOS) : nowNanos;
   }
 
   private void completeWindow(double requestsPerSecond) {
@@ -55,6 +77,9 @@ final class IterationPacer {
       pacing &= requestsPerSecond >= MIN_PACED_RATE_FRACTION * unpacedRequestsPerSecond;
     }
     windowIndex = (windowIndex + 1) % WINDOWS_PER_CYCLE;
-    pacing &= windowIndex != 0 && requestsPerSecond >= MIN_REQUESTS_PER_SECOND;
+    pacing &=
+        windowIndex != 0
+            && requestsPerSecond
+                >= (isContended() ? MIN_CONTENDED_REQUESTS_PER_SECOND : MIN_REQUESTS_PER_SECOND);
   }
 }

@@ -97,6 +97,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private boolean writableEventDue;
   private boolean awaitingDrain;
   private boolean offloadRequested;
+  private boolean carriesRequests;
 
   /** Whether the channel is between two threads, so that it must not be used. */
   private boolean moving;
@@ -218,6 +219,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   public void prioritizeInput() {
     readsPerIteration = PRIORITY_READS_PER_ITERATION;
     setReading(reading);
+  }
+
+  @Override
+  public void countInputAsRequests() {
+    carriesRequests = true;
   }
 
   @Override
@@ -594,7 +600,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       return;
     }
     notifyFirstFrameOrClose();
-    if (!hasPriority()) {
+    if (carriesRequests || !hasPriority()) {
       loop.getPacer().countRequest();
     }
     try {

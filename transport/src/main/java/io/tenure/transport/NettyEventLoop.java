@@ -199,6 +199,11 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     Objects.requireNonNull(thread).ioLoop.register(channel);
   }
 
+  /** Reports the loop thread's recent mean wait for a CPU, which lengthens pacing. Thread-safe. */
+  public void reportCpuWait(long waitNanos) {
+    enqueueTask(() -> pacer.recordCpuWait(waitNanos));
+  }
+
   public boolean isInEventLoop() {
     return Thread.currentThread() == thread;
   }

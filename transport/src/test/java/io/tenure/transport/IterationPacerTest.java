@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class IterationPacerTest {
@@ -47,6 +48,43 @@ class IterationPacerTest {
     assertThat(pacer.computeWakeNanos(nowNanos, nowNanos)).isGreaterThan(nowNanos);
     assertThat(pacer.computeWakeNanos(nowNanos - IterationPacer.MIN_PERIOD_NANOS, nowNanos))
         .isEqualTo(nowNanos);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"15, 100", "200, 1000", "5000, 2000"})
+  void pacesALowRateByTheWaitForACpu(long waitMicros, long expectedPeriodMicros) {
+    recordCpuWaits(waitMicros * 1000);
+    countIterations(SECOND_NANOS / 2, this::countArrivalsAtLowRate);
+    assertThat(countIterations(SECOND_NANOS, this::countArrivalsAtLowRate))
+        .isCloseTo(1_000_000 / expectedPeriodMicros, withinPercentage(5));
+  }
+
+  @Test
+  void stopsPacingALowRateOnceCpusAreFree() {
+    recordCpuWaits(IterationPacer.MAX_PERIOD_NANOS);
+    countIterations(SECOND_NANOS, this::countArrivalsAtLowRate);
+    recordCpuWaits(0);
+    countIterations(SECOND_NANOS / 10, this::countArrivalsAtLowRate);
+    assertThat(countIterations(SECOND_NANOS, this::countArrivalsAtLowRate))
+        .isEqualTo(SECOND_NANOS / WORK_NANOS);
+  }
+
+  @Test
+  void keepsTheThroughputOfOneCallerWhileCpusAreShort() {
+    recordCpuWaits(IterationPacer.MAX_PERIOD_NANOS);
+    assertThat(countIterations(10 * SECOND_NANOS, elapsedNanos -> 1))
+        .isGreaterThan(10 * SECOND_NANOS / WORK_NANOS * 96 / 100);
+  }
+
+  private void recordCpuWaits(long waitNanos) {
+    for (int count = 0; count < 20; count++) {
+      pacer.recordCpuWait(waitNanos);
+    }
+  }
+
+  /** Returns the arrivals in the last {@code elapsedNanos} at 2,500 per second. */
+  private long countArrivalsAtLowRate(long elapsedNanos) {
+    return nowNanos / 400_000 - (nowNanos - elapsedNanos) / 400_000;
   }
 
   /** {@code requestCounter} maps the previous iteration's period to the requests of the next. */

@@ -81,6 +81,7 @@ public final class ChannelService implements Acceptor.Service {
       this.connection = connection;
       this.multiplexer = new Multiplexer(loop, connection);
       connection.prioritizeInput(); // It carries the calls of many clients.
+      connection.countInputAsRequests();
     }
 
     @Override

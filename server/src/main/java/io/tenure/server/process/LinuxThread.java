@@ -57,15 +57,19 @@ record LinuxThread(int threadId) {
     }
   }
 
-  /** How long a thread has run, and how long it has been runnable without running. */
-  record Times(long runNanos, long queueNanos) {}
+  /**
+   * How long a thread has run, how long it has been runnable without running, and how often it got
+   * a CPU.
+   */
+  record Times(long runNanos, long queueNanos, long runCount) {}
 
   /** Returns null if the times are unknown. */
   @Nullable Times readTimes() {
     try {
       String[] fields =
           Files.readString(THREADS_DIRECTORY.resolve(threadId + "/schedstat")).split(" ", -1);
-      return new Times(Long.parseLong(fields[0]), Long.parseLong(fields[1]));
+      return new Times(
+          Long.parseLong(fields[0]), Long.parseLong(fields[1]), Long.parseLong(fields[2].strip()));
     } catch (IOException exception) {
       return null;
     }

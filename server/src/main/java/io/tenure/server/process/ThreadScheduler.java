@@ -1,6 +1,7 @@
 package io.tenure.server.process;
 
 import io.tenure.runtime.YieldPoints;
+import io.tenure.transport.NettyEventLoop;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,6 +25,9 @@ public final class ThreadScheduler {
   private static final Logger LOGGER = LoggerFactory.getLogger(ThreadScheduler.class);
   private static final Duration UPDATE_INTERVAL = Duration.ofMillis(500);
 
+  /** A loop with fewer runs per update rarely sleeps, and its waits are preemptions. */
+  private static final int MIN_RUN_COUNT = 250;
+
   /** It runs the safepoints, during which the loop's CPU is idle. */
   private static final String VM_THREAD_NAME = "VM Thread";
 
@@ -33,6 +37,7 @@ public final class ThreadScheduler {
   private final AffinityPolicy policy;
   private Map<LinuxThread, LinuxThread.Times> timesByThread = Map.of();
   private Map<LinuxThread, Rank> ranksByThread = Map.of();
+  private long loopWaitNanos;
   private long lastUpdateNanos = System.nanoTime();
 
   private record Rank(@Nullable ThreadPriority priority, boolean confirmed) {}
@@ -54,7 +59,12 @@ public final class ThreadScheduler {
     try {
       while (!process.isTerminated()) {
         Thread.sleep(UPDATE_INTERVAL);
-        scheduler.updateThreads(findLoopThread(process), LinuxThread.listThreads());
+        NodeProcess.Parts parts = process.findParts();
+        LinuxThread loopThread = parts == null ? null : findLoopThread(parts.loop());
+        scheduler.updateThreads(loopThread, LinuxThread.listThreads());
+        if (parts != null && loopThread != null) {
+          parts.loop().reportCpuWait(scheduler.getLoopWaitNanos());
+        }
       }
     } catch (IOException | InterruptedException exception) {
       LOGGER.warn("Cannot set the priorities and CPUs of threads: {}", exception.toString());
@@ -67,11 +77,10 @@ public final class ThreadScheduler {
     return cpuCount < mainThread.getAffinity().cardinality() ? cpuCount : Integer.MAX_VALUE;
   }
 
-  /** Returns null while the node starts or replaces its loop. */
-  private static @Nullable LinuxThread findLoopThread(NodeProcess process) {
-    NodeProcess.Parts parts = process.findParts();
+  /** Returns null if {@code loop} has stopped. */
+  private static @Nullable LinuxThread findLoopThread(NettyEventLoop loop) {
     try {
-      return parts == null ? null : parts.loop().submit(LinuxThread::getCurrentThread).join();
+      return loop.submit(LinuxThread::getCurrentThread).join();
     } catch (CompletionException exception) {
       return null;
     }
@@ -97,6 +106,8 @@ public final class ThreadScheduler {
       }
     }
 
+    loopWaitNanos = loop == null ? 0 : measureMeanWait(loop, previousTimes);
+
     boolean wasConfined = policy.isConfining();
     policy.updateUsage(allowedCpus, loopUsage, otherUsages);
     // A new thread inherits its creator's CPUs, so an unchanged decision is applied again.
@@ -110,6 +121,21 @@ public final class ThreadScheduler {
         loop.setAffinity(policy.getLoopCpus());
       }
     }
+  }
+
+  /** Returns the loop's mean wait for a CPU between the last two updates. */
+  long getLoopWaitNanos() {
+    return loopWaitNanos;
+  }
+
+  private long measureMeanWait(
+      LinuxThread thread, Map<LinuxThread, LinuxThread.Times> previousTimes) {
+    LinuxThread.Times current = timesByThread.computeIfAbsent(thread, LinuxThread::readTimes);
+    LinuxThread.Times previous = previousTimes.get(thread);
+    return current == null || previous == null
+        ? 0
+        : (current.queueNanos() - previous.queueNanos())
+            / Math.max(MIN_RUN_COUNT, current.runCount() - previous.runCount());
   }
 
   /** Reads the name of a new thread twice, because a thread names itself after its start. */
