@@ -16,6 +16,7 @@ import java.util.List;
   @JsonSubTypes.Type(Event.ResourceCall.class),
   @JsonSubTypes.Type(Event.Share.class),
   @JsonSubTypes.Type(Event.RefusedSet.class),
+  @JsonSubTypes.Type(Event.LostGroup.class),
   @JsonSubTypes.Type(Event.ResourceFeed.class),
   @JsonSubTypes.Type(Event.Failure.class)
 })
@@ -93,6 +94,9 @@ sealed interface Event {
 
   /** A lock set was refused, and {@code heldLocks}, which no other call names, were then held. */
   record RefusedSet(List<String> heldLocks) implements Event {}
+
+  /** One period after a member of a lock group was revoked, {@code heldLocks} were still held. */
+  record LostGroup(int callbackCount, List<String> heldLocks) implements Event {}
 
   /** The changes under the prefix of the {@link ResourceWorker}s, as read after the load. */
   record ResourceFeed(List<FeedEntry> entries) implements Event {}

@@ -27,6 +27,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BiPredicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,6 +80,13 @@ final class HttpApi implements Api {
     long startNanos = System.nanoTime();
     long firstAttemptMillis = System.currentTimeMillis();
     Result first = sendWithRetries(message, idempotencyKey, firstAttemptMillis, request.waitMillis);
+    if (request.type == Request.CallType.GET_ATOMICALLY && first.outcome() == Outcome.OK) {
+      return Reply.ofValue(
+          0,
+          request.keys.stream()
+              .map(key -> first.body().path("values").path(key).path("value").asText())
+              .collect(Collectors.joining(",")));
+    }
     Reply reply = createReply(first, startNanos);
     if (!request.isRead()
         && request.waitMillis == 0

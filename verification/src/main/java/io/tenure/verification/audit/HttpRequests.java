@@ -32,6 +32,13 @@ final class HttpRequests {
           createPost(
               "/v1/counters/" + name,
               Map.of("delta", request.delta, "min", 0, "max", ResourceWorker.MAX_COUNTER_VALUE));
+      case TRANSFER ->
+          createOperations(
+              List.of(
+                  Map.of("increment", request.key, "delta", -request.delta),
+                  Map.of("increment", request.secondKey, "delta", request.delta)));
+      case GET_ATOMICALLY ->
+          createOperations(request.keys.stream().map(key -> Map.of("get", key)).toList());
       case CLAIM ->
           createPost(
               "/v1/claims",
@@ -64,6 +71,10 @@ final class HttpRequests {
       options.put("weight", request.weight);
     }
     return options;
+  }
+
+  private static Message createOperations(List<?> operations) {
+    return createPost("/v1/transactions", Map.of("operations", operations));
   }
 
   private static Message createSwap(Request request) {

@@ -26,10 +26,12 @@ import io.tenure.verification.audit.Reply.Outcome;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiPredicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Calls the Java client as docs/java-api.md and docs/feed.md describe it. */
@@ -101,6 +103,15 @@ final class JavaApi implements Api {
           yield Reply.ofValue(sum.version(), Long.toString(sum.value()));
         }
         case CLAIM -> claimJob(request);
+        case TRANSFER ->
+            Reply.ofVersion(
+                client
+                    .transaction()
+                    .increment(request.key, -request.delta)
+                    .increment(request.secondKey, request.delta)
+                    .commitWithResult()
+                    .version());
+        case GET_ATOMICALLY -> getAtomically(request);
       };
     } catch (ConditionFailedException e) {
       return new Reply(
@@ -221,6 +232,15 @@ final class JavaApi implements Api {
     TransactionResult result = transaction.commitWithResult();
     KeyValue previous = result.values().get(request.key);
     return Reply.ofValue(result.version(), previous == null ? "" : previous.valueAsString());
+  }
+
+  private Reply getAtomically(Request request) {
+    Map<String, KeyValue> rows = client.getAllAtomically(request.keys);
+    return Reply.ofValue(
+        0,
+        request.keys.stream()
+            .map(key -> rows.containsKey(key) ? rows.get(key).valueAsString() : "")
+            .collect(Collectors.joining(",")));
   }
 
   private Reply claimJob(Request request) {

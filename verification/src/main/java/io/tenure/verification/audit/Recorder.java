@@ -122,6 +122,9 @@ final class Recorder {
             worker -> worker::sharePermits,
             worker -> worker::sharePermits,
             worker -> () -> worker.useLockSet(connections.getClient()),
+            worker -> () -> worker.useLockGroup(connections.getClient()),
+            worker -> worker::transferAmount,
+            worker -> worker::readBalances,
             worker -> worker::swapValue,
             worker -> worker::incrementCounter,
             worker -> worker::processJobs);

@@ -1,5 +1,7 @@
 package io.tenure.verification.audit;
 
+import java.util.List;
+
 /** The arguments of one call. A field that keeps its initial value is not sent. */
 final class Request {
   static final long ANY_VERSION = -1;
@@ -20,7 +22,11 @@ final class Request {
     /** Adds {@link #delta}, from 0 to {@link ResourceWorker#MAX_COUNTER_VALUE}. */
     INCREMENT,
     /** Claims a job under {@link #key}, with dead letters under {@link #secondKey}. */
-    CLAIM
+    CLAIM,
+    /** Moves {@link #delta} from the counter {@link #key} to {@link #secondKey}. */
+    TRANSFER,
+    /** Gets {@link #keys} at one instant. The reply has their values, separated by commas. */
+    GET_ATOMICALLY
   }
 
   CallType type = CallType.GET;
@@ -29,6 +35,7 @@ final class Request {
   String key = "";
 
   String secondKey = "";
+  List<String> keys = List.of();
 
   /** Unique to this call, so that each put in the feed identifies its call. */
   String value = "";
@@ -65,6 +72,6 @@ final class Request {
   }
 
   boolean isRead() {
-    return type == CallType.GET || type == CallType.CHECK_TOKEN;
+    return type == CallType.GET || type == CallType.CHECK_TOKEN || type == CallType.GET_ATOMICALLY;
   }
 }

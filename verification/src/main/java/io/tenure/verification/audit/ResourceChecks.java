@@ -50,7 +50,16 @@ final class ResourceChecks {
     for (Event.RefusedSet set : run.listEvents(Event.RefusedSet.class)) {
       findings.expect(Check.LOCK_SETS, set.heldLocks().isEmpty(), "no lock after a refusal", set);
     }
+    for (Event.LostGroup group : run.listEvents(Event.LostGroup.class)) {
+      findings.expect(
+          Check.LOCK_GROUPS,
+          group.callbackCount() == 1 && group.heldLocks().isEmpty(),
+          "one callback and no held lock after the loss of a member",
+          group);
+    }
     run.listEvents(ResourceCall.class).forEach(this::checkOutcome);
+    new TransferChecks(findings, this::getKeyChanges)
+        .checkCalls(listCalls(CallType.TRANSFER), listCalls(CallType.GET_ATOMICALLY));
     listCalls(CallType.SWAP).forEach(this::checkSwap);
     listCalls(CallType.INCREMENT).stream()
         .collect(Collectors.groupingBy(call -> call.request().key))
@@ -224,7 +233,7 @@ final class ResourceChecks {
     return change == null ? "" : change.value();
   }
 
-  private static long parseCounter(String value) {
+  static long parseCounter(String value) {
     return value.isEmpty() ? 0 : Long.parseLong(value);
   }
 

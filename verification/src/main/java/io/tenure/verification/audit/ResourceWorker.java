@@ -1,5 +1,7 @@
 package io.tenure.verification.audit;
 
+import io.tenure.client.Lock;
+import io.tenure.client.LockGroup;
 import io.tenure.client.LockHeldException;
 import io.tenure.client.LockMode;
 import io.tenure.client.LockOptions;
@@ -8,14 +10,18 @@ import io.tenure.client.TenureClient;
 import io.tenure.client.TenureException;
 import io.tenure.verification.audit.Request.CallType;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 
 /**
- * One thread's calls on shared locks, lock sets, counters, jobs and transactions that read. These
- * have a prefix of their own, because a {@link Register} has one holder and unique values.
+ * One thread's calls on shared locks, lock sets and groups, counters, transfers, jobs and
+ * transactions that read. These have a prefix of their own, because a {@link Register} has one holder and unique values.
  */
 final class ResourceWorker {
   static final int PERMITS = 4;
@@ -26,7 +32,10 @@ final class ResourceWorker {
   static final String DEAD_LETTERS = "{jobs}/dead/";
 
   private static final int LOCK_COUNT = 4;
+  private static final int ACCOUNT_COUNT = 5;
   private static final long PERIOD_MILLIS = 2000;
+
+  private static final Duration CALLBACK_TIMEOUT = Duration.ofSeconds(10);
 
   /** A refusal that is later than its wait by less than this has met no unavailable partition. */
   private static final Duration PROMPT_REFUSAL_TIME = Duration.ofMillis(200);
@@ -94,6 +103,58 @@ final class ResourceWorker {
     Thread.sleep(50);
   }
 
+  /** Relies on locks of several partitions until their group's deadline, and then revokes one. */
+  void useLockGroup(TenureClient client) throws InterruptedException {
+    Semaphore callbacks = new Semaphore(0);
+    try (LockGroup group = client.createLockGroup(Duration.ofMillis(PERIOD_MILLIS))) {
+      group.onLost(callbacks::release);
+      List<Lock> locks = new ArrayList<>();
+      for (int index = random.nextInt(2); index < LOCK_COUNT; index += 2) {
+        locks.add(
+            client.acquireLock(
+                getTag(index) + "member", LockOptions.group(group).waitUpTo(group.ttl())));
+      }
+      long startNanos = System.nanoTime();
+      Thread.sleep(random.nextLong(2 * PERIOD_MILLIS));
+      long endNanos = Math.min(group.deadlineNanos(), System.nanoTime());
+      for (Lock lock : locks) {
+        recording.addEvent(
+            new Event.Share(
+                lock.name(), lock.fencingToken(), Request.EXCLUSIVE, startNanos, endNanos));
+      }
+      client.revokeLease(locks.getLast().leaseId());
+      Thread.sleep(PERIOD_MILLIS);
+      List<String> heldLocks = locks.stream().filter(Lock::isHeld).map(Lock::name).toList();
+      int callbackCount =
+          callbacks.tryAcquire(CALLBACK_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
+              ? 1 + callbacks.availablePermits()
+              : 0;
+      recording.addEvent(new Event.LostGroup(callbackCount, heldLocks));
+    } catch (TenureException e) {
+      if (e.getCode() != TenureException.Code.LOCK_HELD
+          && e.getCode() != TenureException.Code.LEASE_NOT_FOUND) {
+        JavaApi.requireTransient(e);
+      }
+    }
+  }
+
+  /** Moves a random amount, which identifies the call in the feed, between two hash tags. */
+  void transferAmount() throws InterruptedException {
+    List<String> accounts = shuffleAccounts();
+    Request transfer = Request.create(CallType.TRANSFER, accounts.getFirst());
+    transfer.secondKey = accounts.getLast();
+    transfer.delta = random.nextLong(1, MAX_COUNTER_VALUE);
+    recordCall(transfer);
+    Thread.sleep(random.nextInt(100));
+  }
+
+  void readBalances() throws InterruptedException {
+    Request read = Request.create(CallType.GET_ATOMICALLY, "");
+    read.keys = shuffleAccounts();
+    recordCall(read);
+    Thread.sleep(random.nextInt(100));
+  }
+
   /** Replaces a value and gets the previous one, at times on the condition of its last own one. */
   void swapValue() throws InterruptedException {
     Request swap = Request.create(CallType.SWAP, getTag(random.nextInt(LOCK_COUNT)) + "value");
@@ -145,6 +206,15 @@ final class ResourceWorker {
     Request release = Request.create(CallType.RELEASE, lock);
     release.token = grant.version();
     recordCall(release);
+  }
+
+  private List<String> shuffleAccounts() {
+    List<String> accounts = new ArrayList<>();
+    for (int index = 0; index < ACCOUNT_COUNT; index++) {
+      accounts.add(getTag(index) + "balance");
+    }
+    Collections.shuffle(accounts, random);
+    return accounts;
   }
 
   private int drawWeight() {

@@ -148,6 +148,27 @@ class AuditTest {
   }
 
   @Test
+  void failsOnStaleAtomicRead() {
+    ResourceCall read = findReadOfTransfers();
+    Reply emptyAccounts = Reply.ofValue(0, read.reply().value().replaceAll("[^,]", ""));
+    Event stale = new ResourceCall(read.request(), emptyAccounts, read.endNanos() + 1, Event.NEVER);
+
+    assertThat(RecordedRun.checkEvents(addEvent(stale)).getViolatedChecks())
+        .containsExactly(Check.ATOMIC_READS);
+  }
+
+  @Test
+  void failsOnRefusedTransferThatTookEffect() {
+    ResourceCall transfer = findTransfer();
+    events = events.stream().filter(event -> !event.equals(transfer)).toList();
+
+    assertThat(
+            RecordedRun.checkEvents(addReply(transfer, Reply.ofError(Outcome.REFUSED, "")))
+                .getViolatedChecks())
+        .containsExactly(Check.TRANSFERS);
+  }
+
+  @Test
   void failsOnDeadLetterWithoutAttempts() {
     String job = ResourceWorker.QUEUE + "job";
     List<FeedEntry> move =
@@ -243,6 +264,20 @@ class AuditTest {
         findResourceCall(CallType.INCREMENT).request().delta++;
         yield events;
       }
+      case TRANSFERS -> { // Only the debit is in the feed.
+        findTransfer().request().secondKey = "other";
+        yield events;
+      }
+      case ATOMIC_READS -> { // The read has only the credit of a transfer.
+        ResourceCall read = findReadOfTransfers();
+        yield addEvent(
+            new ResourceCall(
+                read.request(),
+                Reply.ofValue(0, read.reply().value().replaceFirst("-[0-9]+", "")),
+                0,
+                Event.NEVER));
+      }
+      case LOCK_GROUPS -> addEvent(new Event.LostGroup(1, List.of("lock")));
       // Every client still relies on its grant.
       case CAPACITY ->
           events.stream()
@@ -368,6 +403,21 @@ class AuditTest {
     return findEvent(
         ResourceCall.class,
         call -> call.request().type == type && call.reply().isOk() && call.reply().version() != 0);
+  }
+
+  private ResourceCall findTransfer() {
+    return findEvent(
+        ResourceCall.class,
+        call -> call.request().type == CallType.TRANSFER && call.reply().isOk());
+  }
+
+  private ResourceCall findReadOfTransfers() {
+    return findEvent(
+        ResourceCall.class,
+        call ->
+            call.request().type == CallType.GET_ATOMICALLY
+                && call.reply().isOk()
+                && call.reply().value().contains("-"));
   }
 
   private Call findCall(Predicate<Call> filter) {
