@@ -327,7 +327,7 @@ class GrantCheckTest extends RemoteFence {
     return rules.holdFrames(FrameRules.selectFrames(keyPrimary, holderHost, FrameTypes.RESPONSE));
   }
 
-  private FrameRules.Rule holdAnswersToAllNodes() {
+  final FrameRules.Rule holdAnswersToAllNodes() {
     return rules.holdFrames(
         cluster.getNodes().stream().map(this::selectAnswers).reduce(Predicate::or).orElseThrow());
   }

@@ -42,6 +42,9 @@ abstract class RemoteFence {
             if (usesReadLease()) {
               spec.nodeSettings.readLease = Duration.ofMillis(100);
             }
+            if (sharesConnections()) {
+              spec.nodeSettings.connectionSharingWritesPerSecond = 0;
+            }
             spec.featureLevel = getFeatureLevel();
             spec.nodeCount = 6;
             spec.partitionCount = 12;
@@ -158,6 +161,11 @@ abstract class RemoteFence {
 
   int getFeatureLevel() {
     return ClusterMode.MAX_FEATURE_LEVEL;
+  }
+
+  /** Whether two nodes use one connection for both directions, as they do under load. */
+  boolean sharesConnections() {
+    return false;
   }
 
   /** Whether the tests check rules of the read lease, which is off by default. */
