@@ -21,7 +21,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * One thread's calls on shared locks, lock sets and groups, counters, transfers, jobs and
- * transactions that read. These have a prefix of their own, because a {@link Register} has one holder and unique values.
+ * transactions that read. These have a prefix of their own, because a {@link Register} has one
+ * holder and unique values.
  */
 final class ResourceWorker {
   static final int PERMITS = 4;

@@ -272,6 +272,11 @@ public final class SimulatedNode extends SimulatedServer {
     storage.getHistory().recordCommittedCounter(counter);
   }
 
+  /** Returns whether a start has taken a flipped bit for a torn write of durable records. */
+  public boolean hasLostLastBatch() {
+    return storage.hasLostLastBatch();
+  }
+
   /** Returns whether the stores may have damage that the node has not detected. */
   public boolean hasFlippedBits() {
     return storage.hasFlippedBits();

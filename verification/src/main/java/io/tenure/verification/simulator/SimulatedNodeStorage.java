@@ -20,6 +20,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -46,6 +47,7 @@ final class SimulatedNodeStorage implements NodeStorage {
   private boolean mirrorsOutdated;
 
   private boolean flippedBits;
+  private boolean lastBatchLost;
   private boolean stateRolledBack;
   private boolean everDamaged;
   private @Nullable ObservedLogStore logStore;
@@ -93,6 +95,7 @@ final class SimulatedNodeStorage implements NodeStorage {
     node.getDisk().wipe();
     stateStore = new MemoryStateStore();
     flippedBits = false;
+    lastBatchLost = false;
   }
 
   @Override
@@ -107,6 +110,7 @@ final class SimulatedNodeStorage implements NodeStorage {
             getLogDirectory(),
             Objects.requireNonNullElse(stateVolume, getLogDirectory()),
             node.getMachine().getBootId());
+    lastBatchLost |= flippedBits && (mirrorsOutdated || lacksDurableRecords(store));
     logsByPartition.values().forEach(log -> log.reset(0, 0, 0));
     for (RecoveredLog log : store.getRecoveredLogs()) {
       getLog(log.partition()).reset(log.base().index(), log.commitIndex(), log.lastIndex());
@@ -156,6 +160,18 @@ final class SimulatedNodeStorage implements NodeStorage {
 
   boolean hasFlippedBits() {
     return flippedBits;
+  }
+
+  boolean hasLostLastBatch() {
+    return lastBatchLost;
+  }
+
+  private boolean lacksDurableRecords(LogStore store) {
+    Map<Integer, Long> lastIndexes = new HashMap<>();
+    store.getRecoveredLogs().forEach(log -> lastIndexes.put(log.partition(), log.lastIndex()));
+    return logsByPartition.entrySet().stream()
+        .anyMatch(
+            log -> lastIndexes.getOrDefault(log.getKey(), 0L) < log.getValue().getDurableIndex());
   }
 
   void flipRandomBit() {
