@@ -21,11 +21,25 @@ modification time has changed; without a file system journal, `fdatasync` does n
 
 ## Changes
 
+Only the last was measured alone.
+
 - **RocksDB deletes a table in steps of 2 MiB,** as the archive and the value log already did. Deleting a table was the only large discard of a node.
 - **The collector loads exactly the range that it copies,** and a compaction reads 512 KiB at a time.
-- **The archive verifies records while their chunk is in the CPU's cache,** and prefetches them when it regroups them. Those cache misses were 26% of its thread.
+- **The archive verifies records while their chunk is in the CPU's cache,** and prefetches them when it regroups them. Those cache misses were 26% of its thread, and are 21% in a later profile of another load.
+  The archive took 1.5 µs per operation against 1.6, which is within the noise.
 - **The archiver visits the logs in slices of 128.** With 4,096 partitions, each segment stopped the loop four times for 3 to 11 ms. Planning and indexing no longer do.
   A manifest's snapshot (2 to 4 ms) and the removal of a file from all logs (6 ms) still do, because each must be atomic.
+
+## What remains of the tail
+
+A later trace added `ext4:ext4_sync_file_enter` and `_exit`, at 20,000 per core on a machine with a load average of 155. The syncs had p50 0.4 ms and p99 3.3 ms. During those over 2 ms, the disk was:
+
+| Serving a journal's own write or a flush | Idle, so a thread waited for a CPU | Serving the archive or the write-back | Serving others |
+| --- | --- | --- | --- |
+| 61% | 26% | 5% | 8% |
+
+So there the tail came from the busy host, and smaller bulk writes would not shorten it. **An idle machine was not traced.** Nearly every sync wrote the inode in that run, probably
+because other processes' fine-grained timestamps advance the kernel's coarse clock.
 
 ## Not built
 

@@ -48,4 +48,4 @@ A reader thread would cost more: waking it takes the loop 15 µs, for about thre
 - **Huge pages for the value log's index.** A miss took 1,670 to 1,720 ns with them, and 1,540 to 1,770 without.
 - **A timer for the queue.** `SmallCallersTest`, in which a timer costs 1 ms, missed its median latency (1.08 s against 1). Syncs and the node's tick now start the steps.
 - **Wrong guess: batching worsens the gets' p99.** A prototype with one timer per partition once had 93 ms against 19. Without any batching, the gets' p99 is also twice the puts'
-  whenever a loop saturates for a second (74 against 34 ms, and 117 against 53): gets and writes take equal turns there, and gets are three quarters of the calls.
+  whenever a loop saturates for a second (74 against 34 ms, and 117 against 53). The probable cause, which was not isolated: gets and writes take equal turns there, and gets are three quarters of the calls.
