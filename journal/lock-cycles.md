@@ -40,6 +40,18 @@ Three nodes with two cores each, 64 partitions, no TLS, 16,384 operations in fli
 
 In the second row the secondaries' lease table is 3.3% of the loop, and their request ids 2.6%. The changes were not measured one by one.
 
+**Tenure is still behind Valkey: 0.83 of its rate, from 0.60.** These are three alternating trials on an idle AMD EPYC virtual machine, in thousands of cycles per second:
+
+```sh
+bench-peers/compare --peers PEERS --cores 0-23 --output results --systems tenure,valkey --cases locks --warmup-seconds 8 --seconds 10
+```
+
+| System | Trials | Servers' µs per cycle |
+| --- | --- | --- |
+| Tenure 974cac74 | 118, 175, 152 | 22 to 35 |
+| Tenure db356f13 | 182, 224, 208 | 19 to 23 |
+| Valkey 9.1.0 | 273, 239, 252 | 17 to 19 |
+
 ## What is left
 
 The last profile is flat: evaluation 31%, secondaries 25%, commit 17%. No single frame has more than 4%, and the generator uses 6.3 of its 8 cores.

@@ -25,23 +25,24 @@ Each age sample visited every lease of its partition, and each write-back encode
 
 ## Result
 
-`bench/leases`: three nodes with two cores each, TLS, 82 partitions, record ages, 16 clients and a period of 40 s. Every node has every lock. One run each, beside other work.
+`bench/leases`: three nodes with two cores each, TLS, 82 partitions, 16 clients and a period of 40 s. Every node has every lock. Record ages are on, except in the last column. One run each, beside other work.
 
-| | 100,000 locks | 1,000,000 locks |
-| --- | --- | --- |
-| Renewals/s | 10,200 | 109,000 |
-| Locks lost in any phase | 0 | 0 |
-| Heap per lock on a replica, with a name of 29 B | 584 B | 512 B |
-| The client's whole heap per lock | 843 B | 646 B |
-| Servers' CPU per renewal, with their fixed costs | 51 µs | 15.8 µs |
-| Of that, the three event loops | 12.0 µs | 4.9 µs |
-| Longest wait for a loop: acquisition | 57 ms | 100 ms |
-| Renewals | 17 ms | 30 ms |
-| Loss of a node | 21 ms | 43 ms |
-| Its rebuild from snapshots | 25 ms | 43 ms |
-| Expiry of all locks | 26 ms | 49 ms |
+| | 100,000 locks | 1,000,000 locks | 1,000,000, before (974cac74) |
+| --- | --- | --- | --- |
+| Renewals/s | 10,200 | 105,800 | 105,200 |
+| Locks lost | 0 | 0 | 0 |
+| Heap per lock on a replica, with a name of 29 B | 584 B | 513 B | 606 B |
+| The client's whole heap per lock | 843 B | 647 B | Not measured |
+| Servers' CPU per renewal, with their fixed costs | 51 µs | 10.4 µs | 41.6 µs |
+| Of that, the three event loops | 12.0 µs | 3.7 µs | 25.8 µs |
+| The client's CPU per renewal | 2.6 µs | 1.2 µs | 35.2 µs |
+| Longest wait for a loop: acquisition | 57 ms | 67 ms | 163 ms |
+| Renewals | 17 ms | 32 ms | 134 ms |
+| Loss of a node | 21 ms | 33 ms | 45 ms |
+| Its rebuild from snapshots | 25 ms | 43 ms | 159 ms |
+| Expiry of all locks | 26 ms | 28 ms | Not measured |
 
-The wait is that of `/healthz` on the two other nodes, every 20 ms.
+The rebuild of a million locks took 22 s, and 71 s before. The wait is that of `/healthz` on the two other nodes, every 20 ms.
 
 ## What is left
 
