@@ -61,5 +61,14 @@ Shares of the event loop's samples with record ages, 82 partitions and TLS, one 
 | Decoding and checking appends | 2.0% | 0.9% |
 | Record ages, with their readings of the clock | Under 1% | Under 1% |
 
+`bench/capacity --rates 17500 --counters` compared the connections, once each for 12 s on a busy machine. With the default threshold, all three pairs had moved to one connection under load, and no request failed.
+
+| Per operation | Sends | Receives | Packets | The loops' µs | Put p50 / p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| Two connections, each written once per iteration | 0.51 | 0.50 | 0.71 | 25.2 | 2.5 / 11.3 |
+| One connection, written once | 0.39 | 0.41 | 0.59 | 23.5 | 2.5 / 12.3 |
+
+The CPU falls by 7% and the latency stays, because a pong then waits for the iteration's evaluation. A loop that writes its answers early saves no write, and its links do not move.
+
 - **Each pong checked every partition that had a waiting read.** A reply queue now waits on one link, for one ping (`PongWaiters`). A queue per node would save one more check per read, but needs a second path for changes of membership.
 - **One frame for all partitions was not built.** The time is in copying and checking the records, and in each partition's objects. The frames' headers and their dispatch are about 1%, and they already share one write.
