@@ -81,6 +81,7 @@ final class FrameGenerator {
                 "io.tenure.protocol",
                 "io.tenure.core.replication.message",
                 "io.tenure.core.heartbeat",
+                "io.tenure.core.fence",
                 "io.tenure.core.history")
             .stream()
             .filter(type -> type.isRecord() && type.isAssignableTo(Message.class))
