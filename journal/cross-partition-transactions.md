@@ -35,6 +35,8 @@ A transaction took the keys of one partition. Moving an order between two lines,
 - At first, a key that an intent only puts could expire, which saved loading its row. In one of 1,800 seeds a get then found no key, although a transaction had replaced it before its deadline.
   The feed had an expiry after that acknowledged put, and both invariants had been written to excuse it. They no longer do.
 - Six of those seeds waited for the end of intents that a forced recovery had lost. That was the check's error: the simulator's log keeps such records.
+- 1,500 concurrent reads of 3 MiB stalled a node with a heap of 1 GiB for minutes: 8 succeeded. The home charged their values beside the queue's reservation, and each refusal halved that reservation, so it admitted more reads.
+  Participants then answered steps that had timed out. With one charge, no halving after a failure, and steps that expire, all succeeded in 14 and 16 s on a loaded machine. No automated test covers this.
 - Of 35 broken variants, the history checker alone catches at most three. The others need the simulator's view of the logs, or a scripted schedule.
 
 ## Figures

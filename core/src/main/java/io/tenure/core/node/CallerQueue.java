@@ -8,6 +8,7 @@ import io.tenure.core.admission.FairQueue;
 import io.tenure.core.admission.MemoryAccount;
 import io.tenure.core.admission.MemoryBudget;
 import io.tenure.protocol.ErrorCode;
+import io.tenure.protocol.Limits;
 import io.tenure.protocol.access.AuditLog;
 import io.tenure.protocol.access.Principal;
 import io.tenure.protocol.request.LockStatus;
@@ -43,6 +44,9 @@ final class CallerQueue {
           MemoryBudget.BUFFER_LIMIT_NAME, "the node is receiving too many large requests");
   private static final Result COMMIT_REFUSAL =
       createRefusal("commit_queue", "the node's storage is behind with earlier writes");
+  private static final Result STEP_REFUSAL =
+      new Result.Failure(
+          ErrorCode.UNAVAILABLE, "a step of the transaction timed out in the call queue");
 
   final CallQueues queues;
   final Caller caller;
@@ -174,6 +178,11 @@ final class CallerQueue {
   }
 
   private int startCall(CallFlow flow, PendingCall call) {
+    if (call.isAbandonedStep(queues.getTickNanos())) {
+      flow.removeFirst(call);
+      call.sendResult(STEP_REFUSAL);
+      return call.memoryBytes;
+    }
     boolean refused = false;
     if (flow == reads && connection.isOpen()) {
       if (!reserveResponse(call)) {
@@ -321,6 +330,7 @@ final class CallerQueue {
   private void releaseReservation(PendingCall call) {
     memory.release(call.reservedBytes);
     call.reservedBytes = 0;
+    call.collectedBytes = 0;
   }
 
   private boolean admitResponse(PendingCall call, Result result) {
@@ -330,7 +340,12 @@ final class CallerQueue {
       call.knownResponseBytes = byteCount;
       return byteCount <= call.reservedBytes || memory.canCharge(byteCount - call.reservedBytes);
     }
-    expectedResponseBytes /= 2;
+    if (!(result instanceof Result.Failure) || !call.isReadAcrossPartitions()) {
+      expectedResponseBytes /= 2;
+    } else if (isBufferRefusal(result)) {
+      // The size is unknown, and only a reservation limits the steps that the next reads send.
+      expectedResponseBytes = Limits.MAX_TRANSACTION_BYTES;
+    }
     call.knownResponseBytes = 0;
     return !isBufferRefusal(result) || call.isExpired();
   }

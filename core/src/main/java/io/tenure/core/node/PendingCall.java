@@ -7,6 +7,7 @@ import io.tenure.protocol.request.Credit;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Request;
 import io.tenure.protocol.request.Result;
+import io.tenure.protocol.request.TransactionStep;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +51,9 @@ final class PendingCall implements ClientCall {
 
   /** The memory that is charged for the response of a read in progress. */
   int reservedBytes;
+
+  /** The part of {@link #reservedBytes} that the values of other partitions already take. */
+  int collectedBytes;
 
   /** The size of a large response that an earlier evaluation of this read produced. */
   int knownResponseBytes;
@@ -132,9 +136,28 @@ final class PendingCall implements ClientCall {
 
   @Override
   public boolean reserveResponse(int byteCount) {
-    boolean charged = getCaller().buffers().tryCharge(byteCount);
-    reservedBytes += charged ? byteCount : 0;
-    return charged;
+    // A read across partitions is costly to repeat, so its values use the queue's reservation.
+    boolean collects = isReadAcrossPartitions();
+    int addedBytes = collects ? Math.max(0, collectedBytes + byteCount - reservedBytes) : byteCount;
+    if ((addedBytes > 0 || !collects) && !getCaller().buffers().tryCharge(addedBytes)) {
+      return false;
+    }
+    reservedBytes += addedBytes;
+    collectedBytes += byteCount;
+    return true;
+  }
+
+  boolean isReadAcrossPartitions() {
+    return kind == CallKind.READ
+        && request.operation() instanceof Operation.Transaction transaction
+        && transaction.crossPartition();
+  }
+
+  /** Returns whether this is a read or a prepare for which its home no longer waits. */
+  boolean isAbandonedStep(long nowNanos) {
+    return nowNanos - queuedNanos >= PrimaryReader.TIMEOUT_NANOS
+        && (request.operation() instanceof TransactionStep.Read
+            || request.operation() instanceof TransactionStep.Prepare);
   }
 
   long getRemainingMillis() {

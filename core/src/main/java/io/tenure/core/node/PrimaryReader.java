@@ -37,7 +37,7 @@ final class PrimaryReader {
       new Result.Failure(ErrorCode.UNAVAILABLE, "the node got no response from the primary");
 
   /** Longer than a failover, so that clients keep their relays through one. */
-  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+  static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 

@@ -134,6 +134,12 @@ final class TransactionCoordinator {
   }
 
   private void readOptimistically() {
+    if (call.isExpired()) {
+      call.sendResult(
+          new Result.Failure(
+              ErrorCode.UNAVAILABLE, "the read across partitions reached its deadline"));
+      return;
+    }
     new OptimisticRead(
             home.resources.getStepSender(),
             call,
