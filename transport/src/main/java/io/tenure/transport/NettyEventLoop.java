@@ -46,6 +46,9 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
    */
   private static final long MAX_POLL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** Shorter deferred tasks delay the peers' answers less than a second write to each would. */
+  private static final long LONG_DEFERRED_TASKS_NANOS = TimeUnit.MICROSECONDS.toNanos(150);
+
   static {
     NettyGlobals.disableRecorderEvents();
   }
@@ -77,6 +80,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private boolean pacingEnabled;
   private boolean closing;
   private boolean timersPostponed;
+  private boolean hadLongDeferredTasks;
 
   private NettyEventLoop(
       String threadName,
@@ -476,8 +480,11 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         timers.runDueTimers(pollStartNanos, this::runTask);
       }
     }
+    long deferredStartNanos = paced ? getNanos() : 0;
     runDeferredTasks();
-    long wakeNanos = pacingEnabled ? pacer.computeWakeNanos(pollStartNanos, getNanos()) : 0;
+    long endNanos = pacingEnabled ? getNanos() : 0;
+    hadLongDeferredTasks = paced && endNanos - deferredStartNanos > LONG_DEFERRED_TASKS_NANOS;
+    long wakeNanos = pacingEnabled ? pacer.computeWakeNanos(pollStartNanos, endNanos) : 0;
     boolean batching = pacer.isPacing() && !closing;
     if (!batching && !batchTasks.isEmpty()) {
       runBatchTasks();
@@ -509,10 +516,10 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     }
   }
 
-  /** Starts the sync and answers the peers before the clients' calls are evaluated. */
+  /** Starts the sync before the clients' calls are evaluated, and answers the peers if that takes long. */
   private void serveReplication() {
     runBatchTasks();
-    if (!stopped) {
+    if (!stopped && hadLongDeferredTasks) {
       network.flushPriorityConnections();
     }
   }
