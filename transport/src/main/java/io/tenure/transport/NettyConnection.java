@@ -600,7 +600,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       return;
     }
     notifyFirstFrameOrClose();
-    if (carriesRequests || !hasPriority()) {
+    if (carriesRequests || NettyEventLoop.isInOnDemandLoop() || !hasPriority()) {
       loop.getPacer().countRequest();
     }
     try {
