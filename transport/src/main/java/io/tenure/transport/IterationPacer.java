@@ -39,7 +39,6 @@ final class IterationPacer {
   private int windowRequestCount;
   private double unpacedRequestsPerSecond;
   private boolean pacing;
-  boolean client;
 
   boolean isPacing() {
     return pacing;
@@ -56,7 +55,7 @@ final class IterationPacer {
   }
 
   private boolean isContended() {
-    return !io.tenure.runtime.Experiment.is('x') && contendedPeriodNanos >= MIN_CONTENDED_PERIOD_NANOS;
+    return contendedPeriodNanos >= MIN_CONTENDED_PERIOD_NANOS;
   }
 
   /** Ends the iteration from {@code startNanos} to {@code nowNanos}, and returns the next start. */
@@ -67,8 +66,6 @@ final class IterationPacer {
       windowStartNanos = nowNanos;
     }
     long periodNanos = isContended() ? contendedPeriodNanos : MIN_PERIOD_NANOS;
-    if (client) { periodNanos = io.tenure.runtime.Experiment.get('c') * 1000; pacing &= periodNanos > 0; }
-    else if (io.tenure.runtime.Experiment.is('p')) { periodNanos = io.tenure.runtime.Experiment.get('p') * 1000; pacing |= io.tenure.runtime.Experiment.is('f'); }
     return pacing ? Math.max(nowNanos, startNanos + periodNanos - TIMER_SLACK_NANOS) : nowNanos;
   }
 

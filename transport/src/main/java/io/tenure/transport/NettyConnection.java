@@ -600,7 +600,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       return;
     }
     notifyFirstFrameOrClose();
-    if (carriesRequests || NettyEventLoop.isInOnDemandLoop() || !hasPriority()) {
+    if (carriesRequests || !hasPriority()) {
       loop.getPacer().countRequest();
     }
     try {

@@ -482,7 +482,6 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     }
     long deferredStartNanos = paced ? getNanos() : 0;
     runDeferredTasks();
-    if (onDemand) { pacingEnabled = true; pacer.client = true; }
     long endNanos = pacingEnabled ? getNanos() : 0;
     hadLongDeferredTasks = paced && endNanos - deferredStartNanos > LONG_DEFERRED_TASKS_NANOS;
     long wakeNanos = pacingEnabled ? pacer.computeWakeNanos(pollStartNanos, endNanos) : 0;
@@ -520,7 +519,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   /** Starts the sync before the clients' calls are evaluated, and answers the peers if that takes long. */
   private void serveReplication() {
     runBatchTasks();
-    if (!stopped && (hadLongDeferredTasks || io.tenure.runtime.Experiment.is('z')) && !io.tenure.runtime.Experiment.is('o')) {
+    if (!stopped && hadLongDeferredTasks) {
       network.flushPriorityConnections();
     }
   }
