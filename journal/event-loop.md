@@ -8,7 +8,7 @@ The main number was about 17,500 operations/s per core, against a target of 25,0
 
 - **The feed readers of `bench/capacity` run in their own process.** In the load's process they shared event loops with the measured clients, which added 3 to 8 ms to the p99. That is no gain of the servers, so `--tenure` measures an older commit in the same way.
 - **`--stalls` traces the scheduler, the polls and the syncs with perf,** and names the cause of every wait over 2 ms. Its analysis takes about as long as the trace.
-- **Variants alternate every 2 s, in random order, within one run** (commit EXPERIMENT, which the next one reverts). A variant has 12 to 20 s per run.
+- **Variants alternate every 2 s, in random order, within one run** (the commit "Alternate variants of the event loop within one run", which the next one reverts). A variant has 12 to 20 s per run.
 - "Shared machine" means 14 reserved CPUs of a busy machine, with its caches and its disk. Medians and CPU times repeat there within about 5%, and p99s do not. Shares of time are summed over the three nodes.
 
 Two runs on an otherwise idle machine gave nothing. In one the host took 4.4 CPUs, and a switch that moved the code cache to huge pages and back stalled the nodes by itself. In the other a timeout ended the trace's analysis.
@@ -49,11 +49,13 @@ Put p50 in ms on the shared machine, one run per row.
 | --- | --- | --- | --- | --- |
 | Two, at 22,000 per core | 3.50 | | | 4.42 |
 | One, at 20,000; the loops' µs per operation | 2.78; 21.9 | 2.61; 21.3 | 2.58; 22.0 | 2.74; 21.1 |
+| One, at 27,500, with periods of overload | 5.60; 16.2 | 4.45; 15.6 | | |
 
 - With two connections the second flush had never been a second write, so omitting it only delayed the acknowledgements.
 - Writing replies early gains what it takes from the peers' frames. It was not adopted, and neither was taking the workers' results again before the flush (2.83 ms).
-- A second write per peer costs about 25 µs, which lengthens a busy loop's iteration by three times that. So peers are answered early only while evaluation takes over 150 µs.
-FLUSH_RESULT
+- **Peers are now written once,** unless the previous evaluation took over 750 µs, as in overload. I had estimated the break-even at 150 µs. That threshold gave 5.47 ms at 27,500, no better than always writing twice. The final threshold was not measured by itself.
+- Pacing the *client's* loop, so that a node gets fewer and larger TLS records, saved 7% of the load's CPU at 200 µs and 2% of the loops'. It lowered no latency in three runs, and was dropped.
+- A period of 500 µs instead of 250 gave 4.58 ms and 15.2 µs at 27,500, against 5.47 and 16.2. Overload hit the variants unevenly in that run, so the period is unchanged. Repeat it on an idle machine.
 
 ## Low rates per node
 
@@ -70,8 +72,37 @@ Six nodes in pairs on four CPUs, at Vorhaven's 2,400 calls/s per node, without T
 - On a saturated machine the loops batch by themselves. With 17 nodes on 14 CPUs, no period up to 2 ms lowered the 160 µs per operation, but 2 ms took a put's p50 from 27 to 16 ms.
 - Calls through a gateway had never counted toward the rate, so a node behind gateways was never paced.
 - The thread that schedules the others took 4% as much CPU as the loop on 40 nodes. It now reads a thread's name only at its start, and its times only where threads can be confined.
-PACING_RESULT
+
+Fourteen nodes and the generator on 14 CPUs of the shared machine, at the same rate per node. One run, with slots of 6 s. The p99 is the median second's.
+
+| Variant | Get p50 / p99, ms | Put | Remote fenced put | CPU per operation; loops' wait for a CPU, µs |
+| --- | --- | --- | --- | --- |
+| Unpaced | 22.1 / 71 | 28.7 / 79 | 38.7 / 95 | 185; 264 |
+| **The period follows the wait** | 6.0 / 33 | 8.7 / 44 | 11.7 / 57 | 219; 121 |
+| A period of 1 ms | 6.0 / 47 | 8.3 / 59 | 11.3 / 66 | 234; 110 |
+
+Latency falls, but CPU per operation *rises*, probably because the starved loops had made larger batches. **The targets of 100 µs and 15 ms are missed,** and 40 nodes were not measured with this change.
+A node has 16 peers and sends each about 300 frames a second, so only a period of 4 ms or more would merge most of them. The next gain needs fewer messages per call.
 
 ## Profile and roofline
 
-PROFILE_RESULT
+One node's loop at 27,500 per core with 1 GB on the shared machine, after the changes to replication, apply and fences. The loops take 16 µs per operation and are 87 to 91% busy.
+
+| Stage | Share | Stage | Share |
+| --- | --- | --- | --- |
+| Socket send; receive | 12%; 6% | Replication and the journal's batches | 14% |
+| TLS | 10% | Evaluation; row lookups | 14%; 9% |
+| Netty and framing | 9% | Apply | 10% |
+| Poll and sleep; waking the journal | 3%; 3% | Decode and admit; reply; timers | 5%; 4%; 2% |
+| **I/O** | **43%** | **The store's logic** | **57%** |
+
+The logic takes 9 µs per call here, and a call allocates 2.7 KB. Validating each call once instead of twice removed 0.9 to 1.4% of the samples.
+
+At 40,000 per core a loop has 12.5 µs per call, and both CPUs together 25 µs against the [floor](production-shape.md) of 8.3. The nodes take 30 µs at 27,500, of which 14 are on the second CPU:
+feed sockets 4.8, journal 4.0, archive 1.5, write-back 1.2 and compaction 1.0. **40,000 is not reached.** The next bottlenecks, in order:
+
+1. The logic's 9 µs, which must fall to about 6.5. Its profile is flat.
+2. The second CPU, which would be 90% busy or more at 40,000. Fewer copies of the feed, through gateways, are the largest saving.
+3. Netty's pipeline and its TLS handler, where direct calls of the engine might save 4%. That was not built.
+
+In overload, gets wait far longer than puts (a p99 of 200 against 39 ms), because the read and the write queue take equal turns. That matters only once the limit is missed, and weights would let a greedy reader slow the writers, so it is unchanged.

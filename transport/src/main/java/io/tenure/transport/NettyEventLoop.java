@@ -46,8 +46,8 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
    */
   private static final long MAX_POLL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** Shorter deferred tasks delay the peers' answers less than a second write to each would. */
-  private static final long LONG_DEFERRED_TASKS_NANOS = TimeUnit.MICROSECONDS.toNanos(150);
+  /** After shorter deferred tasks, a peer gets one write per iteration. See journal/event-loop.md. */
+  private static final long LONG_DEFERRED_TASKS_NANOS = TimeUnit.MICROSECONDS.toNanos(750);
 
   static {
     NettyGlobals.disableRecorderEvents();
