@@ -25,6 +25,7 @@ import java.nio.ByteOrder;
 import java.security.cert.X509Certificate;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -524,9 +525,19 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private void watchForDrain() {
     if (open && channel != null && !moving && !awaitingDrain) {
       awaitingDrain = true;
+      // Netty completes a write before it uncounts its bytes, which another thread could observe.
+      Executor writer = offloadRequested ? channel.eventLoop() : Runnable::run;
+      Runnable reportDrain = () -> loop.enqueueTask(this::handleDrain);
       channel
           .writeAndFlush(Unpooled.EMPTY_BUFFER)
-          .addListener(result -> loop.enqueueTask(this::handleDrain));
+          .addListener(
+              result -> {
+                if (result.isSuccess()) {
+                  writer.execute(reportDrain);
+                } else {
+                  reportDrain.run();
+                }
+              });
     }
   }
 
