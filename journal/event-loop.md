@@ -53,7 +53,8 @@ Put p50 in ms on the shared machine, one run per row.
 
 - With two connections the second flush had never been a second write, so omitting it only delayed the acknowledgements.
 - Writing replies early gains what it takes from the peers' frames. It was not adopted, and neither was taking the workers' results again before the flush (2.83 ms).
-- **Peers are now written once,** unless the previous evaluation took over 750 µs, as in overload. I had estimated the break-even at 150 µs. That threshold gave 5.47 ms at 27,500, no better than always writing twice. The final threshold was not measured by itself.
+- **Peers are now written once.** I had expected a second write to pay once evaluation takes over 150 µs. That rule gave 5.47 ms at 27,500, no better than always writing twice.
+  At saturation, two writes and one gave 210 and 205 thousand puts a second, and 295 and 301 thousand lock operations.
 - Pacing the *client's* loop, so that a node gets fewer and larger TLS records, saved 7% of the load's CPU at 200 µs and 2% of the loops'. It lowered no latency in three runs, and was dropped.
 - A period of 500 µs instead of 250 gave 4.58 ms and 15.2 µs at 27,500, against 5.47 and 16.2. Overload hit the variants unevenly in that run, so the period is unchanged. Repeat it on an idle machine.
 

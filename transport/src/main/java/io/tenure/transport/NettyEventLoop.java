@@ -46,9 +46,6 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
    */
   private static final long MAX_POLL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** After shorter deferred tasks, a peer gets one write per iteration. See journal/event-loop.md. */
-  private static final long LONG_DEFERRED_TASKS_NANOS = TimeUnit.MICROSECONDS.toNanos(750);
-
   static {
     NettyGlobals.disableRecorderEvents();
   }
@@ -80,7 +77,6 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private boolean pacingEnabled;
   private boolean closing;
   private boolean timersPostponed;
-  private boolean hadLongDeferredTasks;
 
   private NettyEventLoop(
       String threadName,
@@ -470,7 +466,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     }
     runQueuedTasks();
     if (paced) {
-      serveReplication();
+      runBatchTasks(); // The sync starts before the clients' calls are evaluated.
     }
     // A timer runs only after a recent poll that started past its deadline. After a process pause,
     // a timeout therefore sees the replies that arrived during the pause.
@@ -480,11 +476,8 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         timers.runDueTimers(pollStartNanos, this::runTask);
       }
     }
-    long deferredStartNanos = paced ? getNanos() : 0;
     runDeferredTasks();
-    long endNanos = pacingEnabled ? getNanos() : 0;
-    hadLongDeferredTasks = paced && endNanos - deferredStartNanos > LONG_DEFERRED_TASKS_NANOS;
-    long wakeNanos = pacingEnabled ? pacer.computeWakeNanos(pollStartNanos, endNanos) : 0;
+    long wakeNanos = pacingEnabled ? pacer.computeWakeNanos(pollStartNanos, getNanos()) : 0;
     boolean batching = pacer.isPacing() && !closing;
     if (!batching && !batchTasks.isEmpty()) {
       runBatchTasks();
@@ -513,14 +506,6 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         return;
       }
       runTask(tasks.remove());
-    }
-  }
-
-  /** Starts the sync before the clients' calls are evaluated, and answers the peers if that takes long. */
-  private void serveReplication() {
-    runBatchTasks();
-    if (!stopped && hadLongDeferredTasks) {
-      network.flushPriorityConnections();
     }
   }
 
