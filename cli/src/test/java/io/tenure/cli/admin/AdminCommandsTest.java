@@ -130,13 +130,14 @@ final class AdminCommandsTest {
   @Test
   void startsFromEarliestOnlyAfterGapIsDeclaredLost() throws Exception {
     startCluster(3, 1, Map.of("journal_segment_bytes", "64KiB", "checkpoint_interval", "100ms"));
+    // An idle journal's batches fill segments too, and this record must be in the first two.
+    runJsonCommand("put order/1 packed");
     String declaration = "partition declare-history-lost --timeout 30s";
     assertOutput(declaration, ExitCodes.INVALID_INPUT, "either partition numbers or --all");
     assertOutput(declaration + " 1", ExitCodes.INVALID_INPUT, "0 to 0");
     assertOutput(declaration + " --all", ExitCodes.SUCCESS, "no replica reports missing history");
     assertOutput(declaration + " 0", ExitCodes.SUCCESS, "partition 0 starts at index 1");
     String read = "feed --until-caught-up --prefix order/ --from earliest --timeout 2s";
-    runJsonCommand("put order/1 packed");
     // Many checkpoints pass meanwhile, so no start needs the first files.
     Polling.waitUntil(
         () -> {
