@@ -228,14 +228,26 @@ final class ForwardedChannel implements ConnectionHandler {
 
   /** A write has taken effect, so its result is delivered whatever its size. */
   private Response refuseRead(Response response) {
-    return switch (response.result()) {
-      case Result.Found _, Result.KeyPage _, Result.LockPage _, Result.LeaseStatus _ ->
-          new Response(
-              response.sequence(),
-              response.attempt(),
-              session.createRefusal("an unread result"),
-              response.clockNanos());
-      default -> response;
+    return isReadResult(response.result())
+        ? new Response(
+            response.sequence(),
+            response.attempt(),
+            session.createRefusal("an unread result"),
+            response.clockNanos())
+        : response;
+  }
+
+  /** A transaction that has changed nothing has index 0. */
+  private static boolean isReadResult(Result result) {
+    return switch (result) {
+      case Result.Found _,
+          Result.KeyPage _,
+          Result.KeyPages _,
+          Result.LockPage _,
+          Result.LeaseStatus _ ->
+          true;
+      case Result.Written written -> written.index() == 0 && !written.readRows().isEmpty();
+      default -> false;
     };
   }
 

@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -127,12 +128,21 @@ class GatewayRulesTest extends GatewayScenario {
 
   @Test
   void refusesOnlyTheWorkerThatDoesNotRead() {
+    checkUnreadResultsAreRefused(client -> client.getAsync("large"));
+  }
+
+  @Test
+  void refusesTheAtomicReadsOfAWorkerThatDoesNotRead() {
+    checkUnreadResultsAreRefused(client -> client.getAllAtomicallyAsync(List.of("large")));
+  }
+
+  private void checkUnreadResultsAreRefused(Function<TenureClient, CompletableFuture<?>> read) {
     putValue("large", "x".repeat(1 << 20));
     SimulatedClient slowHost = connectWorker(List.of(gateway));
     readValue(slowHost.getApi(), "large");
     cluster.blockLink(gateway, slowHost);
-    List<CompletableFuture<Optional<KeyValue>>> reads =
-        IntStream.range(0, 100).mapToObj(_ -> slowHost.getApi().getAsync("large")).toList();
+    List<? extends CompletableFuture<?>> reads =
+        IntStream.range(0, 100).mapToObj(_ -> read.apply(slowHost.getApi())).toList();
 
     for (int round = 0; round < 20; round++) {
       cluster.runUntil(worker.putAsync("key", "x".repeat(10_000))::isDone, ofMillis(200));
