@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.core.state.ClientCall;
 import io.tenure.core.state.PartitionState;
 import io.tenure.core.state.requests.RequestId;
+import io.tenure.protocol.LeaseIds;
 import io.tenure.protocol.log.Effect;
+import io.tenure.protocol.log.EffectKind;
 import io.tenure.protocol.log.LogRecord;
 import io.tenure.protocol.log.RecordBody;
 import io.tenure.protocol.request.Operation;
@@ -204,6 +206,9 @@ final class RandomizedStateTest {
     }
     int appliedIndex = (int) primary.getAppliedIndex();
     LogEntry entry = entriesByRequestId.get(invocation.id);
+    if (call.result instanceof Result.LeasesRenewed renewed) {
+      verifyRenewals((Operation.RenewLeases) invocation.operation, renewed, entry, arrivalIndex);
+    }
     if (entry != null) {
       assertThat(ReferenceModel.describeResult(call.result)).isEqualTo(entry.expectedResult());
       assertThat(entry.record().getIndex()).isLessThanOrEqualTo(appliedIndex);
@@ -234,6 +239,25 @@ final class RandomizedStateTest {
     if (replyDelivered) {
       invocation.complete = true;
       incompleteInvocations.remove(invocation);
+    }
+  }
+
+  /**
+   * A stated period must start after the request's send (R13): at the request's own record, or at
+   * the later grant of a lease whose id the request has guessed.
+   */
+  private static void verifyRenewals(
+      Operation.RenewLeases renew, Result.LeasesRenewed result, LogEntry entry, long arrivalIndex) {
+    List<Effect> effects = entry == null ? List.of() : StateFixture.listEffects(entry.record());
+    long callIndex = entry == null ? arrivalIndex : entry.record().getIndex();
+    for (int i = 0; i < renew.leaseIds().length; i++) {
+      if (result.remainingMillis()[i] > 0 && LeaseIds.getIndex(renew.leaseIds()[i]) <= callIndex) {
+        assertThat(effects)
+            .as("effects of a batch whose reply states a time left")
+            .filteredOn(effect -> effect.kind() == EffectKind.LEASE_RENEW)
+            .extracting(Effect::leaseId)
+            .containsOnlyOnce(renew.leaseIds()[i]);
+      }
     }
   }
 

@@ -67,6 +67,9 @@ final class ReferenceModel {
   private boolean changed;
   private boolean releaseRevoked;
 
+  /** An error only in a record: {@link #allowsResult} also tries states that a call never saw. */
+  private boolean grantedToDueLease;
+
   static String describeResult(Result result) {
     return switch (result) {
       case Result.Written written ->
@@ -188,6 +191,7 @@ final class ReferenceModel {
    * holders.
    */
   void verifyEffects(List<Effect> effects) {
+    assertThat(grantedToDueLease).as("index %d grants a lock to a due lease", index).isFalse();
     for (Effect effect : effects) {
       String key = toText(effect.key());
       if (effect instanceof Effect.LockChange change && change.provisional()) {
@@ -532,9 +536,7 @@ final class ReferenceModel {
         .findFirst()
         .ifPresent(
             waiter -> {
-              assertThat(leases.get(waiter.leaseId()).deadlineMicros())
-                  .as("deadline of the next holder")
-                  .isGreaterThan(timeMicros);
+              grantedToDueLease |= leases.get(waiter.leaseId()).deadlineMicros() <= timeMicros;
               claims.set(
                   claims.indexOf(waiter),
                   new ModelClaim(waiter.name(), waiter.leaseId(), index, waiter.id()));
