@@ -39,6 +39,7 @@ The put p99 at 17,500 per core had seemed to rise from 81454e76 to 974cac74. The
 - A wrong guess: that `AffinityPolicy` let the node's own compiler onto the loop's CPU. The trace now marks other processes' threads.
 - A thread that wakes every 500 µs, so that the scheduler decides more often, needs no privilege. It left 1.4% behind the compiler and cost 1.1 µs per operation, so it was dropped.
 - A raised priority for the *loop* would bring the [priority inversion](thread-scheduling.md#priority-inversion) back wherever nodes share CPUs. The journal's thread mostly waits for the disk.
+- A block trace put only 5% of the long syncs' time behind the nodes' own bulk writes. The rest was the loaded host.
 - A stall of 100 ms deoptimized about 40 methods on its recovery paths, which lengthens it.
 
 ## The order of an iteration
@@ -82,7 +83,17 @@ Fourteen nodes and the generator on 14 CPUs of the shared machine, at the same r
 | **The period follows the wait** | 6.0 / 33 | 8.7 / 44 | 11.7 / 57 | 219; 121 |
 | A period of 1 ms | 6.0 / 47 | 8.3 / 59 | 11.3 / 66 | 234; 110 |
 
-Latency falls, but CPU per operation *rises*, probably because the starved loops had made larger batches. **The targets of 100 µs and 15 ms are missed,** and 40 nodes were not measured with this change.
+Latency falls, but CPU per operation *rises*, probably because the starved loops had made larger batches.
+
+Forty nodes with 4,096 partitions and the generator, alone on 32 CPUs, of which the host took 0.25. One run, with slots of 6 s, after 110 s of warm-up in which 194,487 calls failed.
+
+| Variant | Get p50 / p99, ms | Put | Remote fenced put | CPU per operation; loops' wait for a CPU, µs |
+| --- | --- | --- | --- | --- |
+| Unpaced | 23.9 / 98 | 33.8 / 110 | 44.0 / 132 | 168; 240 |
+| **The period follows the wait** | 15.0 / 93 | 21.6 / 101 | 23.6 / 99 | 180; 133 |
+
+**The targets of 100 µs and 15 ms are missed.** Both rows are also slower than the earlier runs of 81454e76, whose get took 8 to 10 ms at about 200 µs. Those had one generator process and no sampling of threads,
+and none ran beside this one, so a regression is neither shown nor excluded.
 A node has 16 peers and sends each about 300 frames a second, so only a period of 4 ms or more would merge most of them. The next gain needs fewer messages per call.
 
 ## Profile and roofline
