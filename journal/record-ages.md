@@ -73,9 +73,9 @@ My first version stated the whole period to every request. An HTTP caller that c
 **The cost is not established.** Without samples no record or message grows, and an append costs a follower a few more comparisons. I had only a busy machine: at 4,000 puts and 1,270 renewals a second, three new nodes used
 19.8, 13.6 and 13.7 s of CPU in 10 s on the shared clock, and 20.0 and 14.6 s on ages, in alternating runs. Both pairs are higher on ages, by 1% and 8%, but runs of one clock differ by more. Measure it on an idle machine before the change.
 
-## Why they are off
+## Becoming the default
 
-Ages replace safety-critical code, so they become the default only after a campaign of 74,000 new seeds. That has not run yet.
-Commit `490f8df8` turns them on, rewrites the documentation and removes the two known issues. `38ae4ad3` reverts it, so reverting that one applies it again.
+Ages replace safety-critical code, so they were off until 74,000 seeds had run with the checks above: `490f8df8` turned them on, and `38ae4ad3` reverted that. They are the default since [that campaign](campaign-with-record-ages.md).
+In a later profile they took [under 1% of the event loop](peer-traffic.md).
 
 Once no cluster has feature level 2, the shared clock can go: `FollowerClock`, `SecondaryClock`, `AppendSample`, `TtlConfirmations`, `MissedTimeSweeper`, `Append.TimeOrder`, the time proofs in `Primary`, and the lowering in `ReplicaLog`.
