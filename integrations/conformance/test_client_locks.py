@@ -1,6 +1,7 @@
 """The behavior of shared locks, permits and lock sets that every client must have."""
 
 import signal
+import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 
@@ -216,3 +217,14 @@ def test_paused_group_is_lost_unless_it_is_empty(client, observer, key):
         client.process.send_signal(signal.SIGCONT)
         assert client.call("is_held") != has_member
     assert client.call("wait_for_loss", wait=5)
+
+
+def test_group_release_in_an_outage_takes_one_timeout(connect_client, proxy, names):
+    client = connect_client(endpoints=[proxy.endpoint], timeout=2)
+    acquire_in_group(client, names, ttl=60)
+    client.call("select_group")
+    proxy.discard_requests = True
+    start_time = time.monotonic()
+    with expect_error("(outcome_unknown|unavailable)"):
+        client.call("release")
+    assert time.monotonic() - start_time < 20  # A timeout for each of the 21 members would be 42 s.

@@ -3,7 +3,6 @@ package tenure
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -52,16 +51,18 @@ func (g *LockGroup) TimeLeft() time.Duration {
 func (g *LockGroup) IsHeld() bool { return g.TimeLeft() > 0 }
 
 // Release releases every member, as [Lock.Release] does. It does nothing after a loss.
+// It ends at the first failure, because each further member could take another timeout. The rest expire.
 func (g *LockGroup) Release(ctx context.Context) error {
 	g.mutex.Lock()
 	g.reviewMembers()
 	g.cancel(ErrReleased)
 	g.mutex.Unlock()
-	var failures []error
 	for _, member := range g.listMembers() {
-		failures = append(failures, member.Release(ctx))
+		if err := member.Release(ctx); err != nil {
+			return err
+		}
 	}
-	return errors.Join(failures...)
+	return nil
 }
 
 func (g *LockGroup) hasEnded() bool { return g != nil && !g.IsHeld() }

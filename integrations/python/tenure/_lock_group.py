@@ -89,14 +89,9 @@ class LockGroup(Hold):
                 member._stop_renewal(lost=True)  # This does nothing to a member that was released meanwhile.
 
     def _send_release(self) -> None:
-        errors = []
+        """Ends at the first failure, because each further member could take another timeout. The rest expire."""
         for member in self._list_members():
-            try:
-                member.release()
-            except TenureError as error:
-                errors.append(error)
-        if errors:
-            raise errors[0]
+            member.release()
 
     def _build_fences(self) -> list[Json]:
         raise TypeError("a lock group has no token; fence the write by one of its locks")
