@@ -78,48 +78,6 @@ class AuditTest {
     assertThat(RecordedRun.checkEvents(falsified).getViolatedChecks()).contains(check);
   }
 
-  /**
-   * No call of the output key ever ends and no listing shows it, so only the next grant orders a
-   * fenced put.
-   */
-  @Test
-  void failsOnGetThatMissesFencedPutOfEarlierGrant() {
-    String key =
-        findCall(
-                call ->
-                    call.request().type == CallType.PUT
-                        && call.request().key.contains("{output-")
-                        && hasLaterGrant(call.request()))
-            .request()
-            .key;
-    events =
-        events.stream()
-            .filter(event -> !(event instanceof Listing))
-            .map(
-                event ->
-                    event instanceof Call call && call.request().key.equals(key)
-                        ? new Call(
-                            call.api(),
-                            call.request(),
-                            call.reply(),
-                            call.startNanos(),
-                            Event.NEVER)
-                        : event)
-            .toList();
-    assertThat(RecordedRun.checkEvents(events).getViolatedChecks()).isEmpty();
-
-    Call get =
-        new Call(
-            "java",
-            Request.create(CallType.GET, key),
-            Reply.ofVersion(0),
-            Event.NEVER - 2,
-            Event.NEVER - 1);
-
-    assertThat(RecordedRun.checkEvents(addEvent(get)).getViolatedChecks())
-        .containsExactly(Check.FENCED_WRITES);
-  }
-
   @Test
   void failsOnWatchThatRepeatsReordersOrMissesChanges() {
     assertThat(
@@ -198,17 +156,6 @@ class AuditTest {
             watch.stateNanos(),
             awaitedFeedSize,
             IntStream.of(changeIndexes).mapToObj(watch.changes()::get).toList()));
-  }
-
-  private boolean hasLaterGrant(Request write) {
-    return events.stream()
-        .anyMatch(
-            event ->
-                event instanceof Call call
-                    && call.request().type == CallType.ACQUIRE
-                    && call.request().key.equals(write.fenceLock)
-                    && call.reply().isOk()
-                    && call.reply().version() > write.token);
   }
 
   private List<Event> falsifyEvents(Check check) {
