@@ -7,9 +7,9 @@ import io.tenure.core.Counters;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.map.PartitionConfig;
 import java.time.Duration;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A restarted node rejoins although its disk is nearly full, or it is far away. */
@@ -73,18 +73,29 @@ class RejoinTest {
     assertThat(restarted.getCounters().getCount(Counters.Event.REPLICAS_DELETED)).isZero();
   }
 
-  /** The probation shifts the first attempt against the replacements of the learner's time. */
   @Test
   void admitsDistantReplicaUnderSteadyWrites() {
-    IntStream.of(1375, 1250, 1125, 1000).forEach(this::assertDistantReplicaJoins);
+    assertDistantReplicaJoins(/* recordAges= */ true);
   }
 
-  private void assertDistantReplicaJoins(int probationMillis) {
-    startCluster(spec -> spec.nodeSettings.joinProbation = Duration.ofMillis(probationMillis));
-    restartAtDistance();
-    writeSteadily(5000);
+  @Test
+  void admitsDistantReplicaUnderSteadyWritesOnTheSharedClock() {
+    assertDistantReplicaJoins(/* recordAges= */ false);
+  }
 
-    assertThat(isInSync(cluster.getConfig(0))).isTrue();
+  /** The probation shifts the first attempt against the replacements of the learner's time. */
+  private void assertDistantReplicaJoins(boolean recordAges) {
+    for (int probationMillis : List.of(1375, 1250, 1125, 1000)) {
+      startCluster(
+          spec -> {
+            spec.nodeSettings.recordAges = recordAges;
+            spec.nodeSettings.joinProbation = Duration.ofMillis(probationMillis);
+          });
+      restartAtDistance();
+      writeSteadily(5000);
+
+      assertThat(isInSync(cluster.getConfig(0))).isTrue();
+    }
   }
 
   private void restartAtDistance() {

@@ -10,6 +10,7 @@ import io.tenure.client.OutcomeUnknownException;
 import io.tenure.client.TenureClient;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.request.Request;
+import io.tenure.verification.simulator.ClusterSpec;
 import io.tenure.verification.simulator.FrameRules;
 import io.tenure.verification.simulator.SimulatedClient;
 import io.tenure.verification.simulator.SimulatedCluster;
@@ -25,7 +26,7 @@ import org.junit.jupiter.api.Test;
 class DiscardFloorTest {
   private static final String KEY = "key";
 
-  private final SimulatedCluster cluster = SimulatedCluster.startCluster(1);
+  private final SimulatedCluster cluster = SimulatedCluster.startCluster(1, this::configureCluster);
   private final SimulatedNode primary = cluster.getPrimary(0);
   private final SimulatedClient host = cluster.connectClient();
   private final TenureClient client = host.getApi();
@@ -53,6 +54,10 @@ class DiscardFloorTest {
 
   @Test
   void dropsDelayedAttemptAtPrimaryThatWasFrozenBeyondItsRequestId() {
+    deliverDelayedAttemptAfterFreezeOfPrimary();
+  }
+
+  final void deliverDelayedAttemptAfterFreezeOfPrimary() {
     cluster.getManagers().forEach(SimulatedHost::kill);
     FrameRules.Rule firstAttempt =
         cluster
@@ -129,6 +134,8 @@ class DiscardFloorTest {
       assertSucceeds(client.putAsync(KEY, "latest"));
     }
   }
+
+  void configureCluster(ClusterSpec spec) {}
 
   private void retryAfterFreeze(Runnable fault) {
     FrameRules.Rule response =

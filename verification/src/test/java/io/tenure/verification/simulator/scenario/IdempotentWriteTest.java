@@ -71,6 +71,10 @@ class IdempotentWriteTest extends ScriptedPartition {
 
   @Test
   void repeatsResultOfWriteThatFollowedFreezeOfFormerPrimary() {
+    retryWriteAfterFreezeAndFailover();
+  }
+
+  final void retryWriteAfterFreezeAndFailover() {
     retryWriteThatFollowedFreeze(
         105,
         () -> {

@@ -39,7 +39,7 @@ final class HealthVariants {
             .replaceSource(LOOP_WATCH, "newCpuNanos != cpuNanos", "true"),
         new BrokenVariant(
                 "Commits wait for a learner for only one round trip",
-                "verification.simulator.RejoinTest.admitsDistantReplicaUnderSteadyWrites")
+                "verification.simulator.RejoinTest.admitsDistantReplicaUnderSteadyWritesOnTheSharedClock")
             .replaceSource("core.health.MembershipPolicy", "2 * (delay.", "(delay."),
         new BrokenVariant(
                 "A restart promotes a node that reaches no peer",

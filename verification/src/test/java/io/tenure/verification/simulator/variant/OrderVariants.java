@@ -83,7 +83,7 @@ final class OrderVariants {
             .replaceSource(DISPATCHER, "origin.compareTo(call.origin) < 0", "false"),
         new BrokenVariant(
                 "Record lacks the primary's clock",
-                "DiscardFloorTest.dropsDelayedAttemptAtPrimaryThatWasFrozenBeyondItsRequestId")
+                "SharedClockDiscardFloorTest.dropsDelayedAttemptAtPrimaryThatWasFrozenBeyondItsRequestId")
             .replaceSource(
                 "core.state.requests.RequestTable",
                 "session.lastClockMillis = call.clockMillis();",

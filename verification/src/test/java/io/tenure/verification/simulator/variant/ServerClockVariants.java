@@ -24,7 +24,7 @@ final class ServerClockVariants {
             .replaceSource(CLOCK, "primary.raiseTime(acknowledgement.timeMicros());", ""),
         new BrokenVariant(
                 "A jump of partition time discards recent idempotency keys",
-                "IdempotentWriteTest.repeatsResultOfWriteThatFollowedFreezeOfFormerPrimary")
+                "SharedClockIdempotentWriteTest.repeatsResultOfWriteThatFollowedFreezeOfFormerPrimary")
             .replaceSource(
                 "core.state.serving.WriteAdmission",
                 "requests.findRetainedSession(",
@@ -87,7 +87,7 @@ final class ServerClockVariants {
             .replaceSource(CLOCK, ">= lastCommitOrderMicros", "> Long.MIN_VALUE"),
         new BrokenVariant(
                 "An awaited learner keeps getting commit indexes",
-                "verification.simulator.RejoinTest.admitsDistantReplicaUnderSteadyWrites")
+                "verification.simulator.RejoinTest.admitsDistantReplicaUnderSteadyWritesOnTheSharedClock")
             .replaceSource(STREAM, "? statedCommitIndex :", "? log.getCommitIndex() :"),
         new BrokenVariant(
                 "A learner joins before its raised time is synced",
