@@ -92,6 +92,8 @@ $C --output inserts --systems tenure,oxia,valkey --cases insert --seconds 16
 $C --output generator --systems noop --cases put,mixed,locks,ycsb-c --repeats 1
 ```
 
+Lock cycles of 1c118828 ran at 147 to 163 thousand a second against Valkey's 207 to 273, on 19 cores of an Intel Xeon virtual machine.
+
 ## The main job on one machine
 
 The target is 25,000 `factory` operations/s per server core, with the p99 of every operation type at most 10 ms, feed lag p99 at most
