@@ -9,9 +9,11 @@ import io.tenure.runtime.Address;
 import io.tenure.verification.ClusterExtension;
 import java.io.IOException;
 import java.net.http.HttpClient;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A cluster, by default with one manager, and clients of its HTTP ports. */
 final class HttpCluster extends ClusterExtension {
@@ -71,6 +73,26 @@ final class HttpCluster extends ClusterExtension {
     return IntStream.range(0, getCluster().getNodes().size())
         .mapToDouble(nodeIndex -> getNode(nodeIndex).getMetric(sample))
         .sum();
+  }
+
+  /** Pauses a node, and waits until all its threads have stopped: SIGSTOP is asynchronous. */
+  void pauseNode(int nodeIndex) {
+    LocalProcess process = getProcess(nodeIndex);
+    process.pause();
+    waitUntil(() -> areThreadsStopped(process.getPid()));
+  }
+
+  private static boolean areThreadsStopped(long pid) {
+    try (Stream<Path> threads = Files.list(Path.of("/proc/" + pid + "/task"))) {
+      for (Path thread : threads.toList()) {
+        if (!Files.readString(thread.resolve("status")).contains("State:\tT")) {
+          return false;
+        }
+      }
+      return true;
+    } catch (IOException e) {
+      return false; // A listed thread has exited.
+    }
   }
 
   /** Starts a killed node, and waits until all replicas are in sync. */

@@ -72,7 +72,7 @@ class HttpFailoverTest {
   @Test
   void pausedNodeDropsRequestWhoseCallerGaveUp() throws Exception {
     CLUSTER.getNode(0).expectSuccess("PUT", "/v1/keys/paused", "expected");
-    CLUSTER.getProcess(0).pause();
+    CLUSTER.pauseNode(0);
     try (Socket socket =
         new Socket(InetAddress.getLoopbackAddress(), CLUSTER.getAddress(0).port())) {
       socket
