@@ -274,25 +274,6 @@ class WriteOrderTest {
   }
 
   @Test
-  void renewsLeaseWhileAnEarlierWriteIsRetried() {
-    Lock remoteLock =
-        cluster.awaitResult(
-            client.acquireLockAsync(cluster.findHashTag(1), LockOptions.ttl(ofSeconds(60))));
-    Lock lock = cluster.awaitResult(client.acquireLockAsync(key, LockOptions.ttl(ofSeconds(2))));
-    cluster
-        .getFrameRules()
-        .holdFrames(
-            selectFrames(primary, cluster.getPrimary(1), FrameTypes.REQUEST)
-                .or(frame -> frame.type() == FrameTypes.RELAYED_GET));
-    CompletableFuture<Long> put =
-        client.putAsync(key, "1", PutOptions.defaults().fencedBy(remoteLock));
-    cluster.runFor(ofSeconds(6));
-
-    assertThat(put).isNotDone();
-    assertThat(lock.isHeld()).isTrue();
-  }
-
-  @Test
   void ordersWritesAfterBatchesThatExceedTheirWindow() {
     Map<String, byte[]> values = new LinkedHashMap<>();
     IntStream.range(0, 3000).forEach(index -> values.put("key/" + index, new byte[1]));

@@ -57,7 +57,7 @@ final class OrderVariants {
                 CALL, "!(operation instanceof Operation.Renewal)", "!operation.isUrgent()"),
         new BrokenVariant(
                 "Renewal waits for earlier writes",
-                "WriteOrderTest.renewsLeaseWhileAnEarlierWriteIsRetried")
+                "StalledCheckTest.renewsLeaseWhileAnEarlierWriteIsRetried")
             .replaceSource(CALL, "!(operation instanceof Operation.Renewal)", "true"),
         new BrokenVariant(
                 "Write bypasses the unstarted calls of a batch",
