@@ -32,6 +32,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** A gateway's HTTP port while requests to a node stay unanswered, or an endpoint is gone. */
@@ -148,20 +149,22 @@ class HttpOutageTest {
   }
 
   /** The request no longer renews 3 s after its wait, and the poll's time left is an estimate. */
-  @Test
-  void statesNoValidityForAGrantThatItCouldNotRenew() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"300000, 264000", "0, 0"})
+  void statesOnlyTheAcquisitionsValidityForAGrantThatItCouldNotRenew(
+      int remainingMillis, int expectedValidMillis) throws Exception {
     Socket caller =
         sendRequest(
             "POST /v1/locks/name",
             "Connection: close\r\n",
             "{\"ttl_ms\": 600000, \"wait_ms\": 1000, \"keep_queued\": true}");
-    node.sendResult(node.takeAttempt(), new Result.Queued(WAITER_LEASE_ID, 1, 600_000));
+    node.sendResult(node.takeAttempt(), new Result.Queued(WAITER_LEASE_ID, 1, remainingMillis));
     Attempt poll = takeAttempt(Operation.AwaitGrant.class);
     Thread.sleep(4_100);
     node.sendResult(poll, new Result.LockGranted(5, WAITER_LEASE_ID, 600_000));
 
     assertThat(new String(caller.getInputStream().readAllBytes(), UTF_8))
-        .contains("\"valid_for_ms\":0");
+        .contains("\"valid_for_ms\":" + expectedValidMillis + ",");
   }
 
   /** Another copy of the request may have claimed the key while the first poll's reply was late. */

@@ -13,9 +13,9 @@ import org.junit.jupiter.api.Test;
 class StalledCheckTest extends RemoteFence {
   @Test
   void renewsLeaseWhileAnEarlierWriteIsRetried() {
-    Lock localLock = cluster.awaitResult(holder.acquireLockAsync(key, LockOptions.ttl(ofSeconds(2))));
-    rules.holdFrames(
-        selectAnswers(keyPrimary).or(frame -> frame.type() == FrameTypes.RELAYED_GET));
+    Lock localLock =
+        cluster.awaitResult(holder.acquireLockAsync(key, LockOptions.ttl(ofSeconds(2))));
+    rules.holdFrames(selectAnswers(keyPrimary).or(frame -> frame.type() == FrameTypes.RELAYED_GET));
     CompletableFuture<Long> put = holder.putAsync(key, "new", fenced);
     cluster.runFor(ofSeconds(6));
 
