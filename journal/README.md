@@ -5,11 +5,12 @@ Name a design note `with-hyphens.md` and a note on a bug `with_underscores.md`. 
 
 ## Design notes
 
-115 notes. Each has a problem, the options with their numbers, and the decision.
+137 notes. Each has a problem, the options with their numbers, and the decision.
 
 - [What each overload mechanism is worth](ablation.md)
 - [Waiters that are no longer there](absent-waiters.md)
 - [Access files](access-files.md)
+- [Admin commands gave up after 2 s](admin-timeout.md)
 - [Admission by time](admission-by-time.md)
 - [Admission](admission.md)
 - [Application cursors and consumers over HTTP](application-cursors.md)
@@ -20,9 +21,11 @@ Name a design note `with-hyphens.md` and a note on a bug `with_underscores.md`. 
 - [Baseline](baseline.md)
 - [Scenarios and broken variants](broken-variants.md)
 - [Admission to the row cache](cache-admission.md)
+- [Calls without a session](calls-without-sessions.md)
 - [Freezes that the campaign left out](campaign-freezes.md)
 - [Why 100,000 seeds missed the faults of 0.1.0](campaign-gaps.md)
 - [The campaign of 0.3.0](campaign-of-0.3.0.md)
+- [The campaign that made record ages the default](campaign-with-record-ages.md)
 - [The time and principal of a change](change-times.md)
 - [The client's view of a node's clock (R21)](client-clock.md)
 - [Inline callbacks](client-latency.md)
@@ -31,13 +34,16 @@ Name a design note `with-hyphens.md` and a note on a bug `with_underscores.md`. 
 - [A disturbance that outlives its cause](collapse.md)
 - [Latency of the command line](command-latency.md)
 - [A named consumer's steps, batches and lost definitions](consumer-steps.md)
+- [Transactions across partitions](cross-partition-transactions.md)
 - [Containing damage](damage-containment.md)
 - [Design review](design-review.md)
+- [Finding the cause of a slow call](diagnosis.md)
 - [The discard floor (R10)](discard-floor.md)
 - [Earlier figures](earlier-figures.md)
 - [The Java client inside other applications](embedded-client.md)
 - [Ending a hold](ending-holds.md)
 - [Hosts, names and certificates that differ](environments.md)
+- [The event loop: profile, tail and limit](event-loop.md)
 - [Fixed or adaptive eviction](eviction.md)
 - [Failover stalls](failover-stalls.md)
 - [Failure detection and the manager link](failure-detection.md)
@@ -45,8 +51,10 @@ Name a design note `with-hyphens.md` and a note on a bug `with_underscores.md`. 
 - [Feed starts, cursors and snapshots](feed-cursors.md)
 - [Feed fan-out](feed-fan-out.md)
 - [Readers that subscribe again](feed-resubscription.md)
+- [Checking a remote fence in one round trip](fence-check-in-one-round-trip.md)
 - [Fenced writes outside the lock's partition](fenced-writes.md)
 - [The campaign on 24 and 150 nodes](fleet-campaign.md)
+- [A gateway on several cores](gateway-threads.md)
 - [Gateways](gateway.md)
 - [TLS handshakes that queue](handshakes.md)
 - [One health model](health-model.md)
@@ -59,27 +67,35 @@ Name a design note `with-hyphens.md` and a note on a bug `with_underscores.md`. 
 - [The HTTP gateway](http-gateway.md)
 - [Attempts, delays and dead letters](job-attempts.md)
 - [Claiming the next job](job-claims.md)
+- [The journal's syncs, and what shares their disk and loop](journal-latency.md)
 - [Key-value separation](key-value-separation.md)
 - [Recovery that sustains its own cause](large-clusters.md)
 - [One lease table with an undo log](lease-table.md)
 - [Assumptions about libraries and the file system](library-assumptions.md)
 - [The load generator](load-generator.md)
+- [Lock cycles](lock-cycles.md)
+- [Lock groups](lock-groups.md)
 - [Ending the descendants of `lock run`](lock-run.md)
 - [Lock sets](lock-sets.md)
 - [Loop pacing and the event loop's costs](loop-pacing.md)
 - [A test of malformed input](malformed-input.md)
 - [Old manager disks](manager-old-disks.md)
 - [Raft for the managers](manager-raft.md)
+- [The cost of many partitions on one node](many-partitions.md)
 - [Expiring many leases or keys at once](mass-expiry.md)
 - [The fixed memory bugs at ten times their size](memory-bugs-at-ten-times.md)
 - [Memory and disk growth](memory-growth.md)
+- [A million leases](million-leases.md)
 - [Named consumers](named-consumers.md)
 - [One health decision, with a budget](node-classifier.md)
+- [Reusing node ids](node-id-reuse.md)
 - [Old disks (R7, R19)](old-disks.md)
 - [Options that a chain discarded](option-chains.md)
 - [Overload](overload.md)
 - [The partition clock and the servers' clock](partition-clock.md)
 - [Comparing with other stores](peer-comparison.md)
+- [What two nodes send each other](peer-traffic.md)
+- [Placing and moving replicas by bytes](placement-by-bytes.md)
 - [Placement](placement.md)
 - [Processes and the launcher](processes.md)
 - [Measuring in the production shape](production-shape.md)
@@ -92,26 +108,32 @@ Name a design note `with-hyphens.md` and a note on a bug `with_underscores.md`. 
 - [Replication streams and catch-up](replication-streams.md)
 - [Request deduplication](request-deduplication.md)
 - [Retention by each record's time](retention-by-record-time.md)
+- [A review of the speed changes since 974cac74](review-of-speed-changes.md)
 - [RocksDB as the state store](rocksdb-state-store.md)
 - [Roofline](roofline.md)
 - [Cached rows in segments](row-segments.md)
 - [Running on many machines](scale.md)
 - [Scatter width](scatter-width.md)
+- [Applying records, and the row cache](secondary-apply.md)
 - [Security](security.md)
 - [One journal for all partitions](shared-journal.md)
 - [Shared locks and permits](shared-locks.md)
 - [ShedLock under stalls and interrupts](shedlock.md)
 - [The simulated runtime](simulated-runtime.md)
 - [The cluster simulator](simulation.md)
+- [The speed of Python, Go and the command line](speed-of-other-interfaces.md)
 - [Write-back spread over the checkpoint](spread-write-back.md)
 - [State cache](state-cache.md)
 - [Cheaper reads and less compaction in RocksDB](state-reads.md)
 - [Engines for the state store](state-store-engines.md)
+- [The submission queue](submission-queue.md)
 - [One pool for all tests](test-pool.md)
 - [Testing shared locks, lock sets, transactions and jobs](testing-locks-and-jobs.md)
+- [Testing transactions across partitions, lock groups and calls without a session](testing-transactions-groups-and-gateways.md)
 - [Thread scheduling](thread-scheduling.md)
 - [Throughput and tail latency on one machine](throughput.md)
 - [Finding the busiest keys and callers](traffic-sampling.md)
+- [Backups without partial transactions](transaction-backups.md)
 - [Gets, value conditions and bounds in a transaction](transaction-reads.md)
 - [Transport](transport.md)
 - [Grants that their caller never receives](unreceived-grants.md)
@@ -292,7 +314,7 @@ Name a design note `with-hyphens.md` and a note on a bug `with_underscores.md`. 
 - [A move kept its surplus replicas for good](move_keeps_surplus_replicas.md)
 - [A needed replica refused a snapshot that fit](needed_replica_refuses_snapshot_that_fits.md)
 - [A needed replica filled its disk](needed_replica_replays_history_until_disk_is_full.md)
-- [A needed replica waits for space for its snapshot](needed_replica_waits_for_snapshot_space.md)
+- [A needed replica waited for space for its snapshot](needed_replica_waits_for_snapshot_space.md)
 - [A new consumer was reported as lost](new_consumer_in_old_slot_gets_cursor_expired.md)
 - [A new manager leader replaced the primaries of nodes that reconnected late](new_leader_replaces_late_nodes.md)
 - [A start from `earliest` skipped history during a blocked repair](new_start_skips_history_during_blocked_repair.md)
