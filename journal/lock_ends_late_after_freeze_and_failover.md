@@ -1,6 +1,6 @@
 # A lock ends late after a freeze and a failover
 
-This bug is open, and `verification/known-issues/reserves/lock_ends_late_after_freeze_and_failover.py` shows it. It is the rest of [the late lease](lease_ends_late_although_replica_kept_time.md).
+[Record ages](record-ages.md) fixed this bug at feature level 3, and its script is deleted. It is the rest of [the late lease](lease_ends_late_although_replica_kept_time.md).
 
 **Cause.** An evicted replica's proof applies only to a lease whose time left was not stated since. Only the old primary's memory has those replies.
 
