@@ -1,6 +1,6 @@
 # The audit of transactions across partitions and lock groups
 
-A model that had written none of the product repeated [the audit of 0.3.0](audit-of-0.3.0.md) on the changes after `974cac74`, and read their changes to tests and checkers, through `36b32660`.
+A model that had written none of the product repeated [the audit of 0.3.0](audit-of-0.3.0.md) on the changes after `974cac74`, and read their changes to tests and checkers, through `4c5abc37`.
 
 ## Promises
 
@@ -51,6 +51,8 @@ The exception for a TTL across partitions has no falsification of its own, and t
 | `ReferenceModel` accepts the withdrawal of a grant, and describes each batch of renewals as "batch" | The withdrawal needs a grant that no reply announced, so it is as strict. Half of the generated renewals became batches, whose replies went unchecked until [another review](review-of-speed-changes.md) compared each stated period with the record. A lease that a batch wrongly reports as missing is still not detected there |
 | `ReferenceModel` reports a grant to a due lease only for a record | As strict: the other evaluations are trials on states that the call never saw |
 | `AuditTest`'s missed fenced put moved to a fixed history | Stricter: it has two controls |
+| A paused node of `HttpFailoverTest` has stopped before the request, and the test of a renewal beside a stalled check moved to `StalledCheckTest` | As strict: the same assertions, with their preconditions restored |
+| `HttpOutageTest` expects the validity of the acquisition instead of 0 | It follows a changed promise, and still rejects the estimate of a poll |
 | `StartDelayShedderTest` is deleted | With its mechanism. `LoopBacklogTest` tests the successor |
 | `SharedLockTest` waits until the old primary knows the new epoch | As strict: the same assertions, now on the case that it names |
 | Seven variants run on the shared clock, and one at level 2 | Each is still caught, and its scenario runs in both modes. With record ages nothing catches those seven, and I did not verify that the rules of the four last ones (two of joins, two of request ids) are unused there. No variant is deleted, and the other edits follow renamed code |
