@@ -5,7 +5,7 @@ Name a design note `with-hyphens.md` and a note on a bug `with_underscores.md`. 
 
 ## Design notes
 
-137 notes. Each has a problem, the options with their numbers, and the decision.
+138 notes. Each has a problem, the options with their numbers, and the decision.
 
 - [What each overload mechanism is worth](ablation.md)
 - [Waiters that are no longer there](absent-waiters.md)
@@ -15,6 +15,7 @@ Name a design note `with-hyphens.md` and a note on a bug `with_underscores.md`. 
 - [Admission](admission.md)
 - [Application cursors and consumers over HTTP](application-cursors.md)
 - [The audit of 0.3.0](audit-of-0.3.0.md)
+- [The audit of transactions across partitions and lock groups](audit-of-transactions-and-lock-groups.md)
 - [The independent audit](audit.md)
 - [Backup through the feed, and tokens after a restore](backup.md)
 - [The base index and lost records](base-index.md)
