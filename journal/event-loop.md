@@ -118,3 +118,15 @@ feed sockets 4.8, journal 4.0, archive 1.5, write-back 1.2 and compaction 1.0. *
 3. Netty's pipeline and its TLS handler, where direct calls of the engine might save 4%. That was not built.
 
 In overload, gets wait far longer than puts (a p99 of 200 against 39 ms), because the read and the write queue take equal turns. That matters only once the limit is missed, and weights would let a greedy reader slow the writers, so it is unchanged.
+
+## Forty cold nodes
+
+`bench/recovery destroy --nodes 40 --partitions 4096 --server-cores 25 --scale 0.27 --warmup 70 --duration 15 --bench='--data-scale 0.002'`, one run each in this order, on an otherwise idle machine:
+
+| Commit | Failed calls, of 8 million | Completed per second in the last 5 s | Leases lost | Evictions | Handovers |
+| --- | --- | --- | --- | --- | --- |
+| d1654299 | 3.2 million | 82,600 | 0 | 0 | 656 |
+| 81454e76 | 3.4 million | 67,900 | 1,877 | 961 | 973 |
+
+Both complete about half of the offered rate for the first minute, so the client's shedder had not been the cause of these failures, as I had guessed. Both fail more calls than [on another machine of this kind](node-classifier.md#forty-cold-nodes), so compare only within a table.
+Forty JVMs that compile at once are the suspect; no profile was taken.
