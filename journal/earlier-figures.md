@@ -473,3 +473,49 @@ The failures in `random-pauses` were `call_queue` refusals, whose rule has [chan
 | `random-pauses` | 481, 10,184 and 0 calls refused by the client's backlog; no lease lost |
 | `recovery` | Calm after 4, 16 and 4 s |
 | `kill-64` at 150,000 operations/s, two runs | Stall 378 and 321 ms; longest call after the restart 237 and 249 ms |
+
+## The production shape at 76139054
+
+By default every read is confirmed by the other replicas. **The next section was measured with `read_lease=100ms`,** as were other figures of commits before that default, so [their gets are faster](#the-cost-of-confirmed-reads).
+These are the ranges of three runs in [the production shape](#the-production-shape-with-a-read-lease) with 0.5 GB of data, on an idle 32-core AMD EPYC virtual machine. No request failed and no lease was lost.
+
+```sh
+bench/capacity --rates 17500 --duration 30 --warmup 45 --gigabytes 0.5 --set retention_bytes=2GiB
+```
+
+| Commit | Operations/s | Get p99, ms | Put p99 | Fenced put in another partition, p99 | CPU per operation, µs |
+| --- | --- | --- | --- | --- | --- |
+| 76139054 | 105,000 | 9.3 to 15 | 13 to 18 | 18 to 25 | 39 to 42 |
+
+**Writes missed the p99 limit of 10 ms in every run, and gets in one.** The median put p99 was a quarter higher than that of [0.2.0 in alternating runs](admission-by-time.md#the-production-shape-at-76139054); the ranges overlap.
+
+## The production shape with a read lease
+
+Three nodes with two cores and 8 GiB each, TLS, 82 partitions and 10 GB of data, on a 32-core AMD EPYC virtual machine that ran nothing else. Retention is capped at 2 GiB.
+The limits are a p99 of 10 ms for every operation type and of 250 ms for feed lag, with no failed request or lost lease.
+**The target is 40,000 operations/s per core, and 25,000 as a first step. The highest rate that stayed inside the limits is 17,500.**
+
+```sh
+bench/capacity --rates RATE --set retention_bytes=2GiB --data-dir kept
+```
+
+Each row is one run of ten minutes. No request failed, in a warm-up either, and no lease was lost. The slowest type is a fenced put in another partition.
+
+| Per core | Commit | Get p99, ms | Put p50 / p99 | Slowest type's p99 | Feed lag p99 | CPU per operation, µs | Inside the limits |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 17,500, after a restart, with `--warmup 90` | 30bdd90b | 2.2 | 2.2 / 7.4 | 9.2 | 117 | 40 | Yes |
+| 25,000 | 30bdd90b | 8.2 | 2.7 / 18 | 23 | 123 | 30 | No |
+
+- In that run at 25,000, the hypervisor took CPU time in 107 of the 129 slow seconds. In eight of the ten minutes, the slowest type's p99 in the median second was 7 to 9 ms.
+- At 25,000 the event loops take 18 µs, feed sockets 3.8, the journal 3.6, the archive 1.4 and the state store 2.1, against a total floor of 8.3. A loop is 90% busy at both rates,
+  and forms [larger batches](loop-pacing.md#the-length-of-the-period) at the higher one.
+- 36,000 per core was served with a put p99 of 483 ms, and 0.5% of the requests were refused. That was one run of 96 s on an earlier build.
+
+Release 0.1.0 met the limits at no rate that was tried. These runs alternate with it at 25,000 per core, with `--duration 90`. The first run of 0.1.0, which includes its preload, was ended after 400 s.
+
+| Build | Runs | Get p99, ms | Put p50 / p99 | Slowest type's p99 | CPU per operation, µs | Failed, with the warm-up |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.1.0 | 2 | 260 to 795 | 14 to 18 / 295 to 338 | 545 to 795 | 37 to 38 | 3,846 to 90,461 |
+| c2b9e497 | 3 | 3.8 to 8.6 | 2.7 to 3.1 / 10 to 16 | 14 to 21 | 30 to 32 | 0 |
+
+The host took no CPU time in them. In 51 of the 54 slow seconds of c2b9e497 an event loop was saturated, while 1.2 to 1.4 of the six cores were idle on average.

@@ -130,3 +130,28 @@ In overload, gets wait far longer than puts (a p99 of 200 against 39 ms), becaus
 
 Both complete about half of the offered rate for the first minute, so the client's shedder had not been the cause of these failures, as I had guessed. Both fail more calls than [on another machine of this kind](node-classifier.md#forty-cold-nodes), so compare only within a table.
 Forty JVMs that compile at once are the suspect; no profile was taken.
+
+## The production shape
+
+All of the changes together, against 0.2.0 under the same generator: 10 GB, 40 s of warm-up and 40 s measured for each rate, alternating on an otherwise idle machine. Cells are p50 / p99 in ms. No trial failed a request or lost a lease, and **none met the limits.**
+
+| Commit | Run; its CPUs' wait for the host | Per core | Get | Put | Remote fenced put | CPU per operation, µs: total; loops |
+| --- | --- | --- | --- | --- | --- | --- |
+| 81454e76 | 1; 2 s | 17,500 | 1.5 / 6.0 | 2.3 / 8.0 | 3.8 / 10.8 | 40.6; 26.2 |
+| | | 25,000 | 1.8 / 5.9 | 2.7 / 8.5 | 4.6 / 11.7 | 29.7; 18.8 |
+| | 2; 55 s | 17,500 | 2.3 / 17 | 3.4 / 17 | 5.7 / 27 | 45.1; 26.6 |
+| | | 25,000 | 2.0 / 21 | 3.0 / 21 | 5.0 / 23 | 30.7; 18.7 |
+| | 3; 33 s | 17,500 | 1.7 / 183 | 2.6 / 60 | 4.4 / 69 | 42.7; 25.9 |
+| | | 25,000 | 3.4 / 34 | 4.9 / 26 | 8.2 / 34 | 31.5; 19.1 |
+| 6f109671 | 1; 1,095 s | All | Ended after 480 s, without output | | | |
+| | 2; 29 s | 17,500 | 2.0 / 31 | 3.0 / 23 | 4.0 / 27 | 46.4; 25.2 |
+| | | 25,000 | 4.2 / 168 | 5.8 / 28 | 8.0 / 32 | 32.3; 18.9 |
+| | | 32,500 | 2.1 / 47 | 3.0 / 27 | 4.2 / 25 | 24.3; 14.3 |
+| | 3; 18 s | 17,500 | 2.1 / 27 | 3.2 / 22 | 4.3 / 25 | 48.5; 25.1 |
+| | | 25,000 | 1.8 / 12 | 2.6 / 15 | 3.6 / 18 | 30.6; 17.8 |
+| | | 32,500 | 2.2 / 7.6 | 3.1 / 9.7 | 4.3 / 11.3 | 25.1; 14.3 |
+
+- **No gain in p99 is shown.** The runs differ more than the commits, and the only quiet run was of 81454e76. The other two runs of 6f109671 took 472 and 477 s, so the timeout had no margin, but a fault in the first is not excluded.
+- The remote fence adds 1.0 to 1.2 ms to a put's median, with one trial at 2.2, against 1.5 to 3.3 before.
+- At 17,500 the nodes use *more* CPU than before, outside the loops. That rate is the first after the preload, so compilation and compaction are the suspects.
+- The best trial of 6f109671 was at the highest rate, which ran last. So 40 s of warm-up are probably too few, and the next comparison needs a longer one and ten minutes. 81454e76 was not run at 32,500.
