@@ -26,6 +26,7 @@ Three broken variants were no longer caught once ages were the default, because 
 | 7d17652d | 1,000 | About one in a hundred: new channels without a session were replaced in a tight loop. Fixed in 9532dd07 |
 | 345671ca | 1,800 | A key with an intent expired after its transaction had replaced it (18300771, a wrong answer; bd3e6a31). One lease was renewed twice in a record (two seeds; b59ddd01). Six times a new liveness check counted intents that a forced recovery had lost |
 | 1f17a7d7 | 3,000 | None |
+| d1654299, after the change of the default | 8,000 | 18504302, **open**: a forced recovery from a replica that ended one record earlier lost a transaction's put, and its intent was then resolved again. That is what T12 asks for, so `WriteResultsMatchLog` is probably wrong to count the lost put |
 
-With the earlier 27,000 that is over 75,000 seeds, **spread over several commits rather than run on one.** At least half of each were set to use ages. None failed a check of ages, deadlines or exclusion.
+Without the last row, and with the earlier 27,000, that is over 75,000 seeds, **spread over several commits rather than run on one.** At least half of each were set to use ages. None failed a check of ages, deadlines or exclusion.
 The new code's three bugs each showed in at most one seed of a hundred, after their authors' 60 to 200 seeds had passed. A campaign that follows the newest commit found them within minutes.
