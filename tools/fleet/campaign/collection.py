@@ -17,9 +17,9 @@ TIMEOUT_SECONDS = 180
 class Collector:
     """Receives one ZIP archive per connection."""
 
-    def __init__(self, machine: Machine, directory: Path) -> None:
+    def __init__(self, machine: Machine, directory: Path, machine_count: int) -> None:
         self.directory = directory
-        self.expected_count = len(machine.inventory.list_machines()) - 1
+        self.expected_count = machine_count - 1
         self.listener = socket.create_server((machine.address, COLLECTION_PORT), backlog=1024)
         self.thread = threading.Thread(target=self.receive_archives, daemon=True)
         self.thread.start()

@@ -28,11 +28,11 @@ FLOOR_LOAD_SECONDS = 47
 
 
 @contextlib.contextmanager
-def collect_results(machine: Machine, start_time: int, timeout_seconds: int = TIMEOUT_SECONDS) -> Iterator[Path]:
-    """Yields this machine's result directory. Afterwards the collector has those of all machines beside its own."""
+def collect_results(machine: Machine, start_time: int, addresses: list[str], timeout_seconds: int = TIMEOUT_SECONDS) -> Iterator[Path]:
+    """Yields this machine's result directory. Afterwards the collector has those of all `addresses` beside its own."""
     directory = machine.directory / "runs" / str(start_time) / machine.address
     directory.mkdir(parents=True)
-    collector = Collector(machine, directory.parent) if machine.is_collector else None
+    collector = Collector(machine, directory.parent, len(addresses)) if machine.is_collector else None
     yield directory
     if collector:
         collector.wait_for_archives(timeout_seconds)
@@ -44,7 +44,10 @@ def run_scenario(machine: Machine, scenario: Scenario, scale: float, direct: boo
     is_preload = scenario.name == "preload"
     warmup_seconds = 0 if is_preload else COLD_START_SECONDS
     origin_time = start_time + warmup_seconds
-    with serve_time(machine), collect_results(machine, start_time, PRELOAD_TIMEOUT_SECONDS if is_preload else TIMEOUT_SECONDS) as directory:
+    addresses = [address for address in machine.inventory.list_machines() if scenario.includes_hosts or address not in machine.inventory.list_hosts()]
+    if machine.address not in addresses:
+        return 0
+    with serve_time(machine), collect_results(machine, start_time, addresses, PRELOAD_TIMEOUT_SECONDS if is_preload else TIMEOUT_SECONDS) as directory:
         if machine.inventory.set_clocks and not machine.is_collector:
             set_clock(machine)
         sampler = Sampler(machine)
@@ -115,7 +118,7 @@ def run_floor(machine: Machine, scale: float, start_time: int, output_directory:
             reader_count = len(range(reader_machines.index(machine.address) * 2 + offset, FEED_READER_COUNT, len(reader_machines) * 2)) if machine.address in reader_machines else 0
             processes.append(("client", index, {"RATE": rate / (2 * len(inventory.workers)) if machine.address in inventory.workers else 0, "READERS": reader_count}))
     load_time = start_time + FLOOR_CONNECT_SECONDS
-    with collect_results(machine, start_time) as directory, open(directory / "floor.txt", "a") as output:
+    with collect_results(machine, start_time, inventory.list_machines()) as directory, open(directory / "floor.txt", "a") as output:
         sleep_until(start_time - 2)
         started = [subprocess.Popen(list(map(str, [machine.bundle.directory / "floor", role, index, start_time, load_time, load_time + FLOOR_LOAD_SECONDS, directory.parent.parent / f"journal-{index}", *inventory.servers])),
                                     env=os.environ | {name: str(value) for name, value in (settings | {"NODES_PER_HOST": inventory.nodes_per_host}).items()}, stdout=subprocess.PIPE, text=True)

@@ -32,6 +32,8 @@ class Scenario:
     name: str
     calm_seconds: int
     faults: tuple[Fault, ...] = ()
+    # False if the operator cuts the servers' power, which also ends this program there.
+    includes_hosts: bool = True
 
     def get_duration_seconds(self) -> int:
         return self.calm_seconds + sum(fault.window_seconds for fault in self.faults)
@@ -180,4 +182,5 @@ SCENARIOS = {scenario.name: scenario for scenario in (
     Scenario("growth", 20, (Fault("the spare machines join", 300, start_spares),)),
     Scenario("restart", 20, tuple(Fault(f"zone {zone} restarts", 60, restart_zone(zone)) for zone in range(ZONE_COUNT))),
     Scenario("power", 20, (Fault("every server is off for 10 s", 100, stop_all_servers),)),
+    Scenario("power-cycle", 20, (Fault("the operator cuts the servers' power", 100, lambda _machine, _start_time: None),), includes_hosts=False),
 )}
