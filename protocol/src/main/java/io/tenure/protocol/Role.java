@@ -23,5 +23,9 @@ public enum Role {
   /** A feed reader's stream through a node that acts as its gateway. */
   FORWARDED_FEED,
   /** A node's checks of fences in other nodes' partitions (R18). */
-  GRANT_QUERY
+  GRANT_QUERY,
+  /** The exchanges of the other site's manager leader, which a node passes to its own. */
+  SITE,
+  /** A standby's node, which copies the records of an active site's node (S1). */
+  STANDBY
 }

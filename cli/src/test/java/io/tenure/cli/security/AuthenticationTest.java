@@ -141,7 +141,7 @@ class AuthenticationTest {
     assertThat(listAcceptedRoles(loadCertificate("gateway")))
         .containsExactly(Role.CLIENT, Role.GATEWAY);
     assertThat(listAcceptedRoles(loadCertificate("manager")))
-        .containsExactly(Role.NODE, Role.MANAGER);
+        .containsExactly(Role.NODE, Role.MANAGER, Role.SITE);
     assertThat(listAcceptedRoles(loadCertificate("node")))
         .contains(Role.NODE)
         .doesNotContain(Role.MANAGER, Role.BOOTSTRAP);

@@ -3,6 +3,7 @@ package io.tenure.core.manager;
 import io.tenure.core.manager.proto.HealthMeasurements;
 import io.tenure.core.manager.proto.HealthVerdict;
 import io.tenure.core.manager.proto.ReplicaReport;
+import io.tenure.core.manager.proto.SiteReport;
 import io.tenure.core.manager.proto.SpaceReport;
 import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.map.ClusterMap;
@@ -47,6 +48,13 @@ public interface ManagerLink {
 
   /** Replaces the report on this node's replicas. */
   void reportReplicas(ReplicaReport report);
+
+  /**
+   * Replaces the report on this node's primaries at a site that has or is a standby.
+   *
+   * @param urgent whether to send it now, and not with the next heartbeat
+   */
+  default void reportSite(SiteReport report, boolean urgent) {}
 
   /**
    * Tells the manager that this incarnation is about to stop, so that it is marked down and is

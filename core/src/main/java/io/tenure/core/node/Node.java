@@ -9,6 +9,7 @@ import io.tenure.core.log.LogReplay;
 import io.tenure.core.log.ReplicaLog;
 import io.tenure.core.log.ReplicaLogs;
 import io.tenure.core.manager.ManagerLink;
+import io.tenure.core.manager.link.SiteRelay;
 import io.tenure.core.manager.proto.SpaceReport;
 import io.tenure.core.rebuild.SpaceReports;
 import io.tenure.core.state.ClientCall;
@@ -226,6 +227,7 @@ public final class Node {
       acceptor.addService(Role.CLIENT, started.gateway);
       acceptor.addService(Role.GATEWAY, new ChannelService(context.loop(), acceptor));
       acceptor.addService(Role.GRANT_QUERY, started.gateway.getGrantChecker().getQueries());
+      acceptor.addService(Role.SITE, new SiteRelay(manager));
       pendingServices.forEach(Node.this::addService);
       acceptor.addService(Role.FEED, RestoreGuard.guardService(map, started.feed));
       handleTick();

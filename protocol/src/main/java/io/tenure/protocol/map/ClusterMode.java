@@ -2,6 +2,8 @@ package io.tenure.protocol.map;
 
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
+import io.tenure.runtime.Extensions;
+import java.util.Objects;
 
 /**
  * The part of the map that concerns the whole cluster.
@@ -11,7 +13,9 @@ import io.tenure.runtime.ByteWriter;
  * @param restoreId 0 while the cluster serves applications. Otherwise only the connections that
  *     name this id are served. It rises with each run of a restore, which fences the earlier runs
  */
-public record ClusterMode(int featureLevel, long restoreId) {
+public record ClusterMode(int featureLevel, long restoreId, SiteState site) {
+  private static final int SITE_TAG = 95;
+
   /** The level of a new cluster. */
   public static final int MAX_FEATURE_LEVEL = 3;
 
@@ -26,6 +30,10 @@ public record ClusterMode(int featureLevel, long restoreId) {
   /** From this level on, a stored result can hold the values of increments. */
   public static final int INCREMENT_LEVEL = 2;
 
+  public ClusterMode(int featureLevel, long restoreId) {
+    this(featureLevel, restoreId, SiteState.SINGLE);
+  }
+
   /**
    * Returns whether the formats and operations of release 0.3.0 may be written. Maps reach nodes at
    * different times, so a node must read them whatever its own map says.
@@ -39,7 +47,11 @@ public record ClusterMode(int featureLevel, long restoreId) {
   }
 
   public ClusterMode withFeatureLevel(int level) {
-    return new ClusterMode(level, restoreId);
+    return new ClusterMode(level, restoreId, site);
+  }
+
+  public ClusterMode withSite(SiteState newSite) {
+    return new ClusterMode(featureLevel, restoreId, newSite);
   }
 
   /** Throws if this release cannot be a node or a manager of the cluster. */
@@ -54,9 +66,15 @@ public record ClusterMode(int featureLevel, long restoreId) {
   void encode(ByteWriter writer) {
     writer.writeVarInt(featureLevel);
     writer.writeVarLong(restoreId);
+    Extensions.writeValue(
+        writer, SITE_TAG, site.equals(SiteState.SINGLE) ? null : site, SiteState::encode);
   }
 
   static ClusterMode decode(ByteReader reader) {
-    return new ClusterMode(reader.readVarInt(), reader.readVarLong());
+    return new ClusterMode(
+        reader.readVarInt(),
+        reader.readVarLong(),
+        Objects.requireNonNullElse(
+            Extensions.decode(reader).findValue(SITE_TAG, SiteState::decode), SiteState.SINGLE));
   }
 }

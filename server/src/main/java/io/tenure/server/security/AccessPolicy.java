@@ -38,7 +38,8 @@ public final class AccessPolicy {
               Role.TRANSFER,
               Role.NODE,
               Role.GATEWAY,
-              Role.GRANT_QUERY),
+              Role.GRANT_QUERY,
+              Role.STANDBY),
           /* admin= */ true,
           /* metrics= */ true,
           Map.of());
@@ -47,7 +48,7 @@ public final class AccessPolicy {
   private static final Principal MANAGER =
       new Principal(
           "tenure:manager",
-          Set.of(Role.MANAGER, Role.NODE),
+          Set.of(Role.MANAGER, Role.NODE, Role.SITE),
           /* admin= */ false,
           /* metrics= */ false,
           Map.of());

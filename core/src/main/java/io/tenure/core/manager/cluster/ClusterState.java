@@ -326,7 +326,7 @@ public final class ClusterState {
     if (mode.isRestoring()
         && mode.restoreId() == change.getExpectedId()
         && acceptsBackup(change.getManifestHash())) {
-      mode = new ClusterMode(mode.featureLevel(), change.getNextId());
+      mode = new ClusterMode(mode.featureLevel(), change.getNextId(), mode.site());
       restoreManifestHash = change.getManifestHash();
     }
   }

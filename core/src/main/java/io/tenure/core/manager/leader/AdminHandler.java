@@ -134,7 +134,7 @@ final class AdminHandler {
                 ? AdminReply.getDefaultInstance()
                 : AdminReply.newBuilder().setRevocations(state.getRevocations()).build());
       }
-      case START_BACKUP, DECLARE_HISTORY_LOST, KIND_NOT_SET ->
+      case SITE, SITE_EXCHANGE, START_BACKUP, DECLARE_HISTORY_LOST, KIND_NOT_SET ->
           replyError(callback, ErrorCode.INVALID_ARGUMENT, "admin request has an unknown kind");
     }
   }

@@ -22,6 +22,7 @@ import io.tenure.core.manager.proto.PrimaryProposal;
 import io.tenure.core.manager.proto.ReplicaReport;
 import io.tenure.core.manager.proto.Revocations;
 import io.tenure.core.manager.proto.ServerReport;
+import io.tenure.core.manager.proto.SiteReport;
 import io.tenure.core.manager.proto.SpaceReport;
 import io.tenure.core.store.LogStore;
 import io.tenure.core.store.StoreCounter;
@@ -131,6 +132,8 @@ public final class NetworkManagerLink implements ManagerLink {
   private @Nullable ServerReport sentReport;
   private ReplicaReport replicaReport = ReplicaReport.getDefaultInstance();
   private @Nullable ReplicaReport sentReplicaReport;
+  private @Nullable SiteReport siteReport;
+  private boolean siteReportSent;
   private long conflictDeadlineNanos = NEVER;
 
   public NetworkManagerLink(
@@ -241,6 +244,15 @@ public final class NetworkManagerLink implements ManagerLink {
   }
 
   @Override
+  public void reportSite(SiteReport report, boolean urgent) {
+    siteReport = report;
+    siteReportSent = false;
+    if (urgent) {
+      deferHeartbeat();
+    }
+  }
+
+  @Override
   public void announceShutdown() {
     stopping = true;
     deferHeartbeat();
@@ -339,6 +351,10 @@ public final class NetworkManagerLink implements ManagerLink {
     if (!Objects.equals(replicaReport, sentReplicaReport)) {
       sentReplicaReport = replicaReport;
       heartbeat.setReplicas(replicaReport);
+    }
+    if (siteReport != null && !siteReportSent) {
+      siteReportSent = true;
+      heartbeat.setSite(siteReport);
     }
     for (PrimaryProposal proposal : proposalsByPartition.values()) {
       if (!sentProposals.get(proposal.getPartition())) {
@@ -445,6 +461,7 @@ public final class NetworkManagerLink implements ManagerLink {
     attachTimeout.reset();
     sentReport = null;
     sentReplicaReport = null;
+    siteReportSent = false;
     nextSpaceReportNanos = Long.MIN_VALUE;
     if (self == null) {
       self = member;
