@@ -5,7 +5,6 @@ import io.tenure.http.HttpConfig;
 import io.tenure.protocol.Limits;
 import io.tenure.runtime.Address;
 import io.tenure.server.process.PortReservation;
-import io.tenure.server.process.Ports;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
@@ -20,6 +19,8 @@ import java.util.stream.Stream;
  */
 public record ClusterLayout(int nodeCount, int managerCount, int partitionCount, int basePort) {
   public static final ClusterLayout DEFAULT = new ClusterLayout(3, 3, 64, 7400);
+  public static final ClusterLayout SINGLE_COPY =
+      new ClusterLayout(1, 1, DEFAULT.partitionCount, DEFAULT.basePort);
 
   private static final int MANAGER_PORT_OFFSET = 400;
   private static final int GATEWAY_PORT_OFFSET = 450;
@@ -34,7 +35,12 @@ public record ClusterLayout(int nodeCount, int managerCount, int partitionCount,
   private static final Set<PortReservation> RESERVATIONS = ConcurrentHashMap.newKeySet();
 
   public ClusterLayout {
-    Limits.checkRange("--nodes", nodeCount, ClusterSettings.REPLICA_COUNT, MANAGER_PORT_OFFSET);
+    if (nodeCount != ClusterSettings.SINGLE_COPY_NODE_COUNT
+        && (nodeCount < ClusterSettings.REPLICA_COUNT || nodeCount > MANAGER_PORT_OFFSET)) {
+      throw new IllegalArgumentException(
+          "--nodes is %d; the limit is %d to %d, or 1 for a single copy"
+              .formatted(nodeCount, ClusterSettings.REPLICA_COUNT, MANAGER_PORT_OFFSET));
+    }
     if (!List.of(1, 3, 5, 7).contains(managerCount)) {
       throw new IllegalArgumentException(
           "--managers is %d; it must be 1, 3, 5 or 7".formatted(managerCount));
@@ -50,8 +56,11 @@ public record ClusterLayout(int nodeCount, int managerCount, int partitionCount,
         new ClusterLayout(nodeCount, managerCount, partitionCount, DEFAULT.basePort);
     PortReservation reservation =
         PortReservation.reservePorts(
-            template.listAllAddresses(RESERVED_GATEWAYS).stream()
+            Stream.concat(
+                    template.listAllAddresses(RESERVED_GATEWAYS).stream(),
+                    new PublishedHost("127.0.0.1", List.of()).listLoopbackAddresses(template).stream())
                 .mapToInt(address -> address.port() - template.basePort)
+                .distinct()
                 .toArray());
     RESERVATIONS.add(reservation);
     return new ClusterLayout(
@@ -75,8 +84,8 @@ public record ClusterLayout(int nodeCount, int managerCount, int partitionCount,
     return listAddresses(basePort + GATEWAY_PORT_OFFSET, gatewayCount);
   }
 
-  void checkPortsAvailable(int gatewayCount) {
-    listAllAddresses(gatewayCount).forEach(Ports::checkAvailable);
+  public boolean hasSingleCopy() {
+    return nodeCount == ClusterSettings.SINGLE_COPY_NODE_COUNT;
   }
 
   private List<Address> listAllAddresses(int gatewayCount) {
@@ -90,6 +99,7 @@ public record ClusterLayout(int nodeCount, int managerCount, int partitionCount,
   /** Returns whether a cluster created with {@code stored} can run with this layout. */
   boolean canResume(ClusterLayout stored) {
     return nodeCount >= stored.nodeCount
+        && hasSingleCopy() == stored.hasSingleCopy()
         && stored.equals(
             new ClusterLayout(stored.nodeCount, managerCount, partitionCount, basePort));
   }

@@ -11,11 +11,13 @@ import io.tenure.client.system.ClientNetworks;
 import io.tenure.core.NodeSettings;
 import io.tenure.core.manager.ClusterSettings;
 import io.tenure.core.manager.ManagerSettings;
+import io.tenure.http.HttpConfig;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.Slots;
 import io.tenure.runtime.Address;
 import io.tenure.server.process.ConfigurationException;
 import io.tenure.server.process.DataDirectory;
+import io.tenure.server.process.Ports;
 import io.tenure.server.raft.AlreadyInitializedException;
 import io.tenure.server.raft.GroupClient;
 import io.tenure.server.security.CertificateKind;
@@ -73,6 +75,7 @@ public final class LocalCluster implements AutoCloseable {
   private final DataDirectory directory;
   private final ClusterLayout layout;
   private final @Nullable SecurityDirectory security;
+  private final @Nullable PublishedHost publishedHost;
   private final List<LocalProcess> managers = new ArrayList<>();
   private final List<LocalProcess> nodes = new ArrayList<>();
   private final List<LocalProcess> gateways = new ArrayList<>();
@@ -83,8 +86,10 @@ public final class LocalCluster implements AutoCloseable {
       ClusterLayout layout,
       Map<String, String> settings,
       List<String> nodeJavaOptions,
-      @Nullable SecurityDirectory security) {
+      @Nullable SecurityDirectory security,
+      @Nullable PublishedHost publishedHost) {
     this.directory = directory;
+    this.publishedHost = publishedHost;
     this.security = security;
     this.layout = layout;
     List<String> securityArguments =
@@ -103,12 +108,17 @@ public final class LocalCluster implements AutoCloseable {
     List<String> javaOptions = new ArrayList<>(NODE_JAVA_OPTIONS);
     javaOptions.add(formatCompilerOption(layout.listNodeAddresses().size()));
     javaOptions.addAll(nodeJavaOptions);
-    for (Address address : layout.listNodeAddresses()) {
+    for (Address address :
+        publishedHost == null ? layout.listNodeAddresses() : publishedHost.listNodeAddresses(layout)) {
       String name = "node-" + nodes.size();
       List<String> arguments =
           new ArrayList<>(List.of("node", "run", "--name", name, "--host", name));
       arguments.add("--managers=" + joinAddresses(layout.listManagerAddresses()));
       arguments.addAll(formatSettings(settings, new NodeSettings()));
+      if (publishedHost != null && nodes.isEmpty()) {
+        arguments.addAll(publishedHost.listFirstNodeArguments(layout));
+        arguments.addAll(security == null ? List.of("--insecure") : List.of());
+      }
       arguments.addAll(securityArguments);
       nodes.add(
           new LocalProcess(directory.getPath().resolve(name), address, javaOptions, arguments));
@@ -149,6 +159,18 @@ public final class LocalCluster implements AutoCloseable {
       List<String> nodeJavaOptions,
       boolean secure)
       throws IOException {
+    return open(path, layout, settings, nodeJavaOptions, secure, /* publishedHost= */ null);
+  }
+
+  /** Opens a cluster that also serves other machines, unless {@code publishedHost} is null. */
+  public static LocalCluster open(
+      Path path,
+      ClusterLayout layout,
+      Map<String, String> settings,
+      List<String> nodeJavaOptions,
+      boolean secure,
+      @Nullable PublishedHost publishedHost)
+      throws IOException {
     NodeSettings nodeSettings = new NodeSettings();
     ManagerSettings managerSettings = new ManagerSettings();
     SettingsBinder.bindValues(settings, nodeSettings, managerSettings);
@@ -157,14 +179,14 @@ public final class LocalCluster implements AutoCloseable {
     ClusterLayout storedLayout = readLayout(path).orElse(layout);
     if (!layout.canResume(storedLayout)) {
       throw new ConfigurationException(
-          "the cluster in %s has '%s' and cannot resume with '%s': only --nodes may grow. Use another --data-dir for a new cluster"
+          "the cluster in %s has '%s' and cannot resume with '%s': only --nodes may grow, from 3 on. Use another --data-dir for a new cluster"
               .formatted(path, storedLayout, layout));
     }
     SecurityDirectory security =
         new SecurityDirectory(path.toAbsolutePath().resolve(SECURITY_DIRECTORY));
     if (secure && !FileStatus.exists(security.path())) {
       try (var _ = DataDirectory.lockDirectory(path)) {
-        security.initialize(List.of(), Instant.now().plus(CERTIFICATE_VALIDITY));
+        security.initialize(publishedHost == null ? List.of() : publishedHost.listCertificateHosts(layout), Instant.now().plus(CERTIFICATE_VALIDITY));
       }
     }
     LocalCluster cluster =
@@ -173,7 +195,7 @@ public final class LocalCluster implements AutoCloseable {
             layout,
             settings,
             nodeJavaOptions,
-            FileStatus.exists(security.path()) ? security : null);
+            FileStatus.exists(security.path()) ? security : null, publishedHost);
     Runtime.getRuntime().addShutdownHook(new Thread(cluster::close, "cluster-shutdown"));
     return cluster;
   }
@@ -191,11 +213,11 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  /** Adds {@code count} gateways. Call it once, before {@link #start}. */
+  /** Adds {@code count} gateways, and that of a published host. Call it once, before {@link #start}. */
   public void addGateways(int count) throws IOException {
     List<String> arguments =
         new ArrayList<>(List.of("gateway", "run", "--endpoints=" + getEndpoints()));
-    if (security != null && count > 0) {
+    if (security != null && (count > 0 || publishedHost != null)) {
       arguments.add("--security-dir=" + security.path());
       String name = CertificateKind.GATEWAY.toString();
       if (!FileStatus.exists(security.getCertificateFile(name))) { // Release 0.1.0 created none.
@@ -208,15 +230,20 @@ public final class LocalCluster implements AutoCloseable {
       }
     }
     for (Address address : layout.listGatewayAddresses(count)) {
-      LocalProcess gateway =
-          new LocalProcess(
-              directory.getPath().resolve("gateway-" + gateways.size()),
-              address,
-              GATEWAY_JAVA_OPTIONS,
-              arguments);
-      gateway.putEnvironment(Map.of(LocalProcess.EXIT_WITH_PARENT, "true"));
-      gateways.add(gateway);
+      addGateway("gateway-" + gateways.size(), address, arguments);
     }
+    if (publishedHost != null) {
+      arguments.add("--http-listen=" + publishedHost.getGatewayHttpAddress(layout));
+      arguments.addAll(security == null ? List.of("--insecure") : List.of());
+      addGateway("gateway", publishedHost.getListenAddress(layout), arguments);
+    }
+  }
+
+  private void addGateway(String name, Address address, List<String> arguments) {
+    LocalProcess gateway =
+        new LocalProcess(directory.getPath().resolve(name), address, GATEWAY_JAVA_OPTIONS, arguments);
+    gateway.putEnvironment(Map.of(LocalProcess.EXIT_WITH_PARENT, "true"));
+    gateways.add(gateway);
   }
 
   /** Starts every process, initializes a new cluster, and waits until every partition serves. */
@@ -233,7 +260,10 @@ public final class LocalCluster implements AutoCloseable {
   public void start(ClusterSettings settings, Predicate<byte[]> isEquivalent) throws IOException {
     // A process that was started from its command file outlives a killed owner of the directory.
     stopProcesses();
-    layout.checkPortsAvailable(gateways.size());
+    for (LocalProcess process : Stream.of(nodes, managers, gateways).flatMap(List::stream).toList()) {
+      Ports.checkAvailable(process.getAddress());
+      Ports.checkAvailable(HttpConfig.getDefaultAddress(process.getAddress()));
+    }
     directory.replaceFile(LAYOUT_FILE, new ObjectMapper().writeValueAsBytes(layout));
     CompletableFuture<LocalProcess> firstExit = new CompletableFuture<>();
     for (LocalProcess process : getProcesses()) {
@@ -249,7 +279,7 @@ public final class LocalCluster implements AutoCloseable {
     }
     awaitServing(getEndpoints(), START_TIMEOUT, firstExit);
     for (LocalProcess gateway : gateways) {
-      awaitServing(gateway.getAddress().toString(), START_TIMEOUT, firstExit);
+      awaitServing(gateway.getEndpoint().toString(), START_TIMEOUT, firstExit);
     }
     if (firstExit.isDone()) {
       LocalProcess process = firstExit.join();
@@ -303,7 +333,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Returns the nodes' addresses in the form that a client takes. */
   public String getEndpoints() {
-    return joinAddresses(layout.listNodeAddresses());
+    return joinAddresses(nodes.stream().map(LocalProcess::getAddress).toList());
   }
 
   /** Returns the directory of the certificates and the access file, or null without security. */
@@ -346,7 +376,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Returns the gateways' addresses in the form that a client takes. */
   public String getGatewayEndpoints() {
-    return joinAddresses(layout.listGatewayAddresses(gateways.size()));
+    return joinAddresses(gateways.stream().map(LocalProcess::getEndpoint).toList());
   }
 
   /** Stops every process and waits for that. The data stays. */

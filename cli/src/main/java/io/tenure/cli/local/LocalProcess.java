@@ -85,6 +85,15 @@ public final class LocalProcess {
     return address;
   }
 
+  /** Returns the address at which a client on this machine reaches the process. */
+  Address getEndpoint() {
+    return toEndpoint(address);
+  }
+
+  static Address toEndpoint(Address listenAddress) {
+    return listenAddress.isWildcard() ? new Address("127.0.0.1", listenAddress.port()) : listenAddress;
+  }
+
   public Path getDirectory() {
     return directory;
   }

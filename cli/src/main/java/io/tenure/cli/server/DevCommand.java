@@ -5,6 +5,7 @@ import io.tenure.cli.common.ExitCodes;
 import io.tenure.cli.local.ClusterLayout;
 import io.tenure.cli.local.LocalCluster;
 import io.tenure.cli.local.LocalProcess;
+import io.tenure.cli.local.PublishedHost;
 import io.tenure.cli.security.SecurityDirectory;
 import io.tenure.core.manager.ClusterSettings;
 import java.io.IOException;
@@ -31,13 +32,13 @@ import picocli.CommandLine.Spec;
     },
     sortOptions = false)
 public final class DevCommand implements ServerCommand {
-  @Option(names = "--nodes", paramLabel = "N", description = "The number of nodes. Default: 3.")
+  @Option(names = "--nodes", paramLabel = "N", description = "The number of nodes. 1 keeps a single copy. Default: 3.")
   @Nullable Integer nodeCount;
 
   @Option(
       names = "--managers",
       paramLabel = "N",
-      description = "The number of managers. Default: 3.")
+      description = "The number of managers. Default: 3, or 1 with one node.")
   @Nullable Integer managerCount;
 
   @Option(
@@ -66,6 +67,21 @@ public final class DevCommand implements ServerCommand {
   @Nullable Integer basePort;
 
   @Option(
+      names = "--listen",
+      paramLabel = "HOST",
+      description =
+          "Serve every call at HOST:PORT, and HTTP at PORT + 500, such as 0.0.0.0 in a container."
+              + " Node i then listens on PORT + 200 + i.")
+  @Nullable String listenHost;
+
+  @Option(
+      names = "--http-allowed-host",
+      paramLabel = "NAME",
+      split = ",",
+      description = "With --listen, a further host name of this machine. Repeatable.")
+  List<String> httpHostNames = new ArrayList<>();
+
+  @Option(
       names = "--secure",
       description = "Require TLS and credentials, which are created in DIR/security.")
   boolean secure;
@@ -86,7 +102,17 @@ public final class DevCommand implements ServerCommand {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    ClusterLayout defaults = LocalCluster.readLayout(dataDirectory).orElse(ClusterLayout.DEFAULT);
+    if (listenHost == null && !httpHostNames.isEmpty()) {
+      throw new IllegalArgumentException("--http-allowed-host needs --listen");
+    }
+    PublishedHost publishedHost =
+        listenHost == null ? null : new PublishedHost(listenHost, httpHostNames);
+    ClusterLayout defaults =
+        LocalCluster.readLayout(dataDirectory)
+            .orElse(
+                Objects.equals(nodeCount, ClusterSettings.SINGLE_COPY_NODE_COUNT)
+                    ? ClusterLayout.SINGLE_COPY
+                    : ClusterLayout.DEFAULT);
     ClusterLayout layout =
         new ClusterLayout(
             Objects.requireNonNullElse(nodeCount, defaults.nodeCount()),
@@ -95,10 +121,10 @@ public final class DevCommand implements ServerCommand {
             Objects.requireNonNullElse(basePort, defaults.basePort()));
     try (LocalCluster cluster =
         LocalCluster.open(
-            dataDirectory, layout, settingsOptions.readValues(), nodeJavaOptions, secure)) {
+            dataDirectory, layout, settingsOptions.readValues(), nodeJavaOptions, secure, publishedHost)) {
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stopOnSignal(cluster), "shutdown"));
       try {
-        runCluster(cluster, layout);
+        runCluster(cluster, layout, publishedHost);
       } finally {
         // After a signal this blocks until the JVM halts, so stopped processes are not reported.
         claimExit();
@@ -107,7 +133,7 @@ public final class DevCommand implements ServerCommand {
     return ExitCodes.SUCCESS;
   }
 
-  private void runCluster(LocalCluster cluster, ClusterLayout layout)
+  private void runCluster(LocalCluster cluster, ClusterLayout layout, @Nullable PublishedHost publishedHost)
       throws IOException, InterruptedException {
     cluster.addGateways(gatewayCount);
     PrintWriter errorWriter = spec.commandLine().getErr();
@@ -117,9 +143,20 @@ public final class DevCommand implements ServerCommand {
             layout.partitionCount(), layout.nodeCount(), ClusterSettings.DEFAULT_SCATTER_WIDTH);
     cluster.start(settings, stored -> restoreOptions.isEquivalent(settings, stored));
     SecurityDirectory security = cluster.findSecurityDirectory();
+    if (layout.hasSingleCopy()) {
+      errorWriter.println("warning: " + ClusterSettings.SINGLE_COPY_WARNING);
+    }
+    if (publishedHost != null && security == null) {
+      errorWriter.printf(
+          "warning: without --secure, everyone who reaches %s has full access%n",
+          publishedHost.host());
+    }
     errorWriter.println(
         "HTTP API and status page: "
-            + cluster.getLayout().listHttpAddresses().stream()
+            + (publishedHost == null
+                    ? layout.listHttpAddresses()
+                    : List.of(publishedHost.getHttpEndpoint(layout)))
+                .stream()
                 .map(address -> (security == null ? "http://" : "https://") + address)
                 .collect(Collectors.joining(" ")));
     if (security != null) {
@@ -134,10 +171,11 @@ public final class DevCommand implements ServerCommand {
     spec.commandLine()
         .getOut()
         .printf(
-            "ready endpoints=%s partitions=%d%s%n",
-            cluster.getEndpoints(),
+            "ready endpoints=%s partitions=%d%s%s%n",
+            publishedHost == null ? cluster.getEndpoints() : publishedHost.getEndpoint(layout),
             layout.partitionCount(),
-            gatewayCount == 0 ? "" : " gateways=" + cluster.getGatewayEndpoints());
+            gatewayCount == 0 ? "" : " gateways=" + cluster.getGatewayEndpoints(),
+            layout.hasSingleCopy() ? " copies=1" : "");
     for (LocalProcess process : cluster.getProcesses()) {
       // A report blocks during the shutdown, which needs the threads of the common pool.
       CompletableFuture<Integer> exitCode = process.getExitCode();

@@ -6,6 +6,7 @@ import io.tenure.cli.common.ExitCodes;
 import io.tenure.cli.common.JsonLines;
 import io.tenure.cli.local.ClusterFile;
 import io.tenure.core.manager.ClusterSettings;
+import io.tenure.protocol.Limits;
 import io.tenure.runtime.Address;
 import io.tenure.server.raft.GroupClient;
 import io.tenure.transport.NettyEventLoop;
@@ -98,6 +99,7 @@ public final class InitCommand implements Callable<Integer> {
   }
 
   private void createCluster(List<Address> addresses) throws IOException, InterruptedException {
+    Limits.checkRange("nodes", nodeCount, ClusterSettings.REPLICA_COUNT, ClusterSettings.MAX_NODES);
     UUID clusterId;
     try (NettyEventLoop loop = NettyEventLoop.start("tenure-init")) {
       GroupClient group = new GroupClient(loop, credentialArguments.createNetwork(loop));

@@ -6,10 +6,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.cli.TenureCommand;
 import io.tenure.cli.common.ExitCodes;
 import io.tenure.cli.local.ClusterLayout;
+import io.tenure.client.Change;
+import io.tenure.client.FeedOptions;
+import io.tenure.client.FeedReader;
+import io.tenure.client.Lock;
+import io.tenure.client.LockOptions;
 import io.tenure.client.TenureClient;
 import io.tenure.testing.JavaProcesses;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -74,6 +83,46 @@ class DevCommandTest {
       waitUntil(() -> orphans.stream().noneMatch(DevCommandTest::isRunning));
     } finally {
       orphans.forEach(ProcessHandle::destroyForcibly);
+    }
+  }
+
+  @Test
+  void keepsOneCopyThroughSigkillAndServesEveryCallOnThePublishedPort() throws Exception {
+    Path directory = temporaryDirectory.resolve("cluster");
+    int basePort = ClusterLayout.createOnFreePorts(1, 1, 4).basePort();
+    String endpoint = "127.0.0.2:" + basePort;
+    Process dev =
+        startDev(directory, "--nodes=1", "--partitions=4", "--listen=127.0.0.2", "--base-port=" + basePort);
+    assertThat(dev.inputReader().readLine())
+        .isEqualTo("ready endpoints=%s partitions=4 copies=1", endpoint);
+    long token;
+    try (TenureClient client = TenureClient.connect(endpoint);
+        Lock lock = client.acquireLock("lock", LockOptions.ttl(Duration.ofSeconds(10)))) {
+      token = lock.fencingToken();
+      client.transaction().fencedBy(lock).put("a", "1").put("b", "2").commitWithResult();
+    }
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create("http://127.0.0.2:%d/v1/status".formatted(basePort + 500)))
+            .build();
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      assertThat(http.send(request, BodyHandlers.ofString()).body())
+          .contains("\"health\":\"healthy\"", "keeps one copy");
+    }
+
+    List<ProcessHandle> children = dev.children().toList();
+    children.forEach(ProcessHandle::destroyForcibly);
+    dev.destroy();
+    dev.waitFor();
+    assertThat(startDev(directory, "--nodes=3").waitFor()).isEqualTo(ExitCodes.INVALID_INPUT);
+    assertThat(startDev(directory, "--listen=127.0.0.2").inputReader().readLine()).startsWith("ready");
+    try (TenureClient client = TenureClient.connect(endpoint);
+        Lock lock = client.acquireLock("lock", LockOptions.ttl(Duration.ofSeconds(10)));
+        FeedReader reader =
+            client.openFeed(FeedOptions.fromEarliest().kinds(Change.Kind.PUT).untilCaughtUp())) {
+      assertThat(lock.fencingToken()).isGreaterThan(token);
+      List<String> keys = new ArrayList<>();
+      reader.forEach(batch -> batch.changes().forEach(change -> keys.add(change.key())));
+      assertThat(keys).containsExactlyInAnyOrder("a", "b");
     }
   }
 

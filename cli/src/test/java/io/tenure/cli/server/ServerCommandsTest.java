@@ -36,6 +36,8 @@ class ServerCommandsTest {
       quoteCharacter = '`',
       value = {
         DEV + " --nodes 2|--nodes is 2; the limit is 3 to 400",
+        DEV + " --listen 0.0.0.0:7400|--listen is '0.0.0.0:7400'; expected a host name",
+        DEV + " --http-allowed-host tenure|--http-allowed-host needs --listen",
         DEV + " --managers 2|--managers is 2; it must be 1, 3, 5 or 7",
         DEV + " --partitions 0|--partitions is 0; the limit is 1 to 16384",
         "dev --base-port 70000|--base-port is 70000",

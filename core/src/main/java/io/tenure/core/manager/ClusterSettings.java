@@ -21,6 +21,13 @@ public record ClusterSettings(
     long baseIndex,
     boolean holdersStopped) {
   public static final int REPLICA_COUNT = 3;
+
+  /** A cluster that is created with one node is for development. It keeps one copy for good. */
+  public static final int SINGLE_COPY_NODE_COUNT = 1;
+
+  public static final String SINGLE_COPY_WARNING =
+      "this cluster of one node keeps one copy of its data; use it for development only";
+
   public static final int DEFAULT_SCATTER_WIDTH = 16;
   public static final int MAX_NODES = 4096;
 
@@ -29,7 +36,9 @@ public record ClusterSettings(
 
   public ClusterSettings {
     Limits.checkRange("partitions", partitionCount, 1, Limits.MAX_PARTITIONS);
-    Limits.checkRange("nodes", initialNodeCount, REPLICA_COUNT, MAX_NODES);
+    if (initialNodeCount != SINGLE_COPY_NODE_COUNT) {
+      Limits.checkRange("nodes", initialNodeCount, REPLICA_COUNT, MAX_NODES);
+    }
     if (scatterWidth != 0) {
       Limits.checkRange(
           "scatter_width (0 for no bound)", scatterWidth, REPLICA_COUNT - 1, MAX_NODES);
@@ -40,6 +49,11 @@ public record ClusterSettings(
   /** Creates the settings of an empty cluster with the default scatter width. */
   public ClusterSettings(int partitionCount, int initialNodeCount) {
     this(partitionCount, initialNodeCount, DEFAULT_SCATTER_WIDTH, 0, false);
+  }
+
+  /** Returns the replicas per partition of a cluster created with {@code initialNodeCount}. */
+  public static int getReplicaCount(int initialNodeCount) {
+    return initialNodeCount == SINGLE_COPY_NODE_COUNT ? 1 : REPLICA_COUNT;
   }
 
   /** Returns how many of {@code nodeCount} running nodes may be set aside as slow or unstable. */

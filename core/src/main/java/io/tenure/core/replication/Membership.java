@@ -225,7 +225,7 @@ public final class Membership {
         return false;
       }
     }
-    return true;
+    return !config.isSingleCopy();
   }
 
   /** Returns whether only a learner may let the partition commit again, whatever the cause. */

@@ -4,6 +4,7 @@ import static io.tenure.http.server.Json.formatConstant;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tenure.core.manager.ClusterSettings;
 import io.tenure.core.manager.health.ClusterHealth;
 import io.tenure.core.manager.health.HealthReport;
 import io.tenure.core.manager.health.HealthState;
@@ -71,6 +72,9 @@ public final class StatusJson {
     ArrayNode warnings = json.putArray("warnings");
     if (mode.featureLevel() == ClusterMode.PREVIOUS_FEATURE_LEVEL) {
       warnings.add("once every server runs this release, run 'tenure upgrade finalize'");
+    }
+    if (status.getSettings().getInitialNodeCount() == ClusterSettings.SINGLE_COPY_NODE_COUNT) {
+      warnings.add(ClusterSettings.SINGLE_COPY_WARNING);
     }
     if (mode.isRestoring()) {
       warnings.add("the cluster serves no application until 'tenure restore' has completed");

@@ -44,7 +44,7 @@ final class ConfigRules {
 
   void applyAssignment(Assignment assignment) {
     List<Integer> nodeIds = List.copyOf(assignment.getNodeIdsList());
-    if (nodeIds.size() < ClusterSettings.REPLICA_COUNT
+    if (nodeIds.size() < ClusterSettings.getReplicaCount(state.getSettings().getInitialNodeCount())
         || nodeIds.stream()
                 .filter(nodeId -> nodeId >= 0 && nodeId < state.getNodeCount())
                 .distinct()

@@ -130,11 +130,12 @@ public final class PromotionRules {
     }
     // No process has incarnation 0, so nothing commits until a learner has replaced the placeholder
     // (R3).
-    int placeholderNodeId =
+    List<Member> inSync =
         config.assigned().stream()
             .filter(nodeId -> nodeId != primary.nodeId())
             .max(Comparator.comparing(state::isUp))
-            .orElseThrow();
+            .map(placeholderNodeId -> List.of(primary, new Member(placeholderNodeId, 0)))
+            .orElse(List.of(primary));
     long baseIndex = Math.max(selectBaseIndex(config, recovery), recovery.getLimitIndex());
     IndexWindow window =
         state.getSettings().getFollowsClockIndex()
@@ -149,7 +150,7 @@ public final class PromotionRules {
     }
     state.putConfig(
         new ConfigBuilder(config)
-            .setInSync(List.of(primary, new Member(placeholderNodeId, 0)))
+            .setInSync(inSync)
             .promoteMember(primary)
             .startGeneration(baseIndex, recovery.getHoldersStopped())
             .setWindow(window)

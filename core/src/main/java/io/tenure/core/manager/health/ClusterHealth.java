@@ -208,7 +208,7 @@ public final class ClusterHealth {
     if (hostCount < Math.min(config.inSync().size(), ClusterSettings.REPLICA_COUNT)) {
       return describeSharedHost(config, hostCount);
     }
-    if (config.inSync().size() >= ClusterSettings.REPLICA_COUNT) {
+    if (config.inSync().size() >= ClusterSettings.REPLICA_COUNT || config.isSingleCopy()) {
       return computeHistoryHealth(config);
     }
     List<NodeInfo> learners =

@@ -59,7 +59,7 @@ final class MoveTimer {
       boolean started = config.assigned().size() > ClusterSettings.REPLICA_COUNT;
       moving |= started;
       long ageNanos = nowNanos - (started ? assignmentNanos[config.partition()] : lastChangeNanos);
-      if (ageNanos < timeoutNanos) {
+      if (ageNanos < timeoutNanos || config.isSingleCopy()) {
         continue;
       }
       for (int nodeId : config.assigned().subList(0, ClusterSettings.REPLICA_COUNT)) {

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /**
  * Places every partition of a new cluster. It forms a few copysets (groups of three nodes) per
@@ -80,6 +81,20 @@ final class InitialPlacement {
       assignments.add(assignment.build());
     }
     return assignments;
+  }
+
+  /** Assigns every unplaced partition to {@code nodeId} alone. Such a replica never moves. */
+  static List<Assignment> placeSingleCopies(ClusterState state, int nodeId) {
+    return IntStream.range(0, state.getPartitionCount())
+        .filter(partition -> state.findConfig(partition) == null)
+        .mapToObj(
+            partition ->
+                Assignment.newBuilder()
+                    .setPartition(partition)
+                    .setHandoverTarget(PartitionConfig.NO_NODE)
+                    .addNodeIds(nodeId)
+                    .build())
+        .toList();
   }
 
   /** Adds copysets, in a random order of nodes, until every node is in {@code minCount} of them. */

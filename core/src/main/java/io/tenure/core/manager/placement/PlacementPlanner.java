@@ -101,7 +101,7 @@ public final class PlacementPlanner {
       return "the first placement waits for %d nodes; %d are up"
           .formatted(initialNodeCount, nodeCount);
     }
-    return hostCount >= ClusterSettings.REPLICA_COUNT
+    return hostCount >= ClusterSettings.getReplicaCount(initialNodeCount)
         ? null
         : "the first placement needs nodes on %d hosts; the %d nodes that are up have %d distinct host labels"
             .formatted(ClusterSettings.REPLICA_COUNT, nodeCount, hostCount);
@@ -172,7 +172,9 @@ public final class PlacementPlanner {
       return List.of();
     }
     List<Assignment> assignments =
-        state.isPlaced()
+        state.getSettings().getInitialNodeCount() == ClusterSettings.SINGLE_COPY_NODE_COUNT
+            ? InitialPlacement.placeSingleCopies(state, availableNodeIds[0])
+            : state.isPlaced()
             ? planMaintenance(availableNodeIds, condition, nowNanos)
             : planFirstPlacement(availableNodeIds, mapChanged);
     return assignments.stream()

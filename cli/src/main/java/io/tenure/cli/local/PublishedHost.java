@@ -1,0 +1,79 @@
+package io.tenure.cli.local;
+
+import io.tenure.http.HttpConfig;
+import io.tenure.protocol.Limits;
+import io.tenure.runtime.Address;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The host on which a local cluster serves other machines. A gateway has the base port there, so a
+ * client needs no other port, whatever address it reaches that one by. The nodes stay on loopback,
+ * 200 ports higher, and the first one serves HTTP on this host.
+ *
+ * @param httpHostNames the further names under which HTTP without TLS is served
+ */
+public record PublishedHost(String host, List<String> httpHostNames) {
+  private static final int NODE_PORT_OFFSET = 200;
+
+  /** The gateway's own HTTP port would be the first node's. */
+  private static final int GATEWAY_HTTP_PORT_OFFSET = 699;
+
+  public PublishedHost {
+    if (!host.matches("[\\w.-]+|\\[?[0-9a-fA-F]*(:[0-9a-fA-F.]*){2,}]?")) {
+      throw new IllegalArgumentException(
+          "--listen is '%s'; expected a host name or an IP address. The port is --base-port"
+              .formatted(host));
+    }
+  }
+
+  /** Returns the address that the gateway binds. */
+  Address getListenAddress(ClusterLayout layout) {
+    return new Address(host, layout.basePort());
+  }
+
+  /** Returns the address at which a client on this machine reaches the gateway. */
+  public Address getEndpoint(ClusterLayout layout) {
+    return LocalProcess.toEndpoint(getListenAddress(layout));
+  }
+
+  public Address getHttpEndpoint(ClusterLayout layout) {
+    return HttpConfig.getDefaultAddress(getEndpoint(layout));
+  }
+
+  List<Address> listNodeAddresses(ClusterLayout layout) {
+    Limits.checkRange("--nodes with --listen", layout.nodeCount(), 1, NODE_PORT_OFFSET);
+    return layout.listNodeAddresses().stream()
+        .map(address -> new Address(address.host(), address.port() + NODE_PORT_OFFSET))
+        .toList();
+  }
+
+  /** Returns the addresses that a cluster uses only with a published host. */
+  List<Address> listLoopbackAddresses(ClusterLayout layout) {
+    List<Address> addresses = new ArrayList<>(List.of(getGatewayHttpAddress(layout)));
+    for (Address address : listNodeAddresses(layout)) {
+      addresses.addAll(List.of(address, HttpConfig.getDefaultAddress(address)));
+    }
+    return addresses;
+  }
+
+  /** Returns the hosts that the servers' certificates need beside loopback. */
+  List<String> listCertificateHosts(ClusterLayout layout) {
+    List<String> hosts = new ArrayList<>(httpHostNames);
+    if (!getListenAddress(layout).isWildcard()) {
+      hosts.add(host);
+    }
+    return hosts;
+  }
+
+  List<String> listFirstNodeArguments(ClusterLayout layout) {
+    List<String> arguments = new ArrayList<>();
+    arguments.add("--http-listen=" + HttpConfig.getDefaultAddress(getListenAddress(layout)));
+    httpHostNames.forEach(name -> arguments.add("--http-allowed-host=" + name));
+    return arguments;
+  }
+
+  Address getGatewayHttpAddress(ClusterLayout layout) {
+    return new Address("127.0.0.1", layout.basePort() + GATEWAY_HTTP_PORT_OFFSET);
+  }
+}
