@@ -58,7 +58,8 @@ public record ClusterLayout(int nodeCount, int managerCount, int partitionCount,
         PortReservation.reservePorts(
             Stream.concat(
                     template.listAllAddresses(RESERVED_GATEWAYS).stream(),
-                    new PublishedHost("127.0.0.1", List.of()).listLoopbackAddresses(template).stream())
+                    new PublishedHost("127.0.0.1", List.of())
+                        .listLoopbackAddresses(template).stream())
                 .mapToInt(address -> address.port() - template.basePort)
                 .distinct()
                 .toArray());

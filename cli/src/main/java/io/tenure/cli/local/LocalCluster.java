@@ -109,7 +109,9 @@ public final class LocalCluster implements AutoCloseable {
     javaOptions.add(formatCompilerOption(layout.listNodeAddresses().size()));
     javaOptions.addAll(nodeJavaOptions);
     for (Address address :
-        publishedHost == null ? layout.listNodeAddresses() : publishedHost.listNodeAddresses(layout)) {
+        publishedHost == null
+            ? layout.listNodeAddresses()
+            : publishedHost.listNodeAddresses(layout)) {
       String name = "node-" + nodes.size();
       List<String> arguments =
           new ArrayList<>(List.of("node", "run", "--name", name, "--host", name));
@@ -186,7 +188,9 @@ public final class LocalCluster implements AutoCloseable {
         new SecurityDirectory(path.toAbsolutePath().resolve(SECURITY_DIRECTORY));
     if (secure && !FileStatus.exists(security.path())) {
       try (var _ = DataDirectory.lockDirectory(path)) {
-        security.initialize(publishedHost == null ? List.of() : publishedHost.listCertificateHosts(layout), Instant.now().plus(CERTIFICATE_VALIDITY));
+        security.initialize(
+            publishedHost == null ? List.of() : publishedHost.listCertificateHosts(layout),
+            Instant.now().plus(CERTIFICATE_VALIDITY));
       }
     }
     LocalCluster cluster =
@@ -195,7 +199,8 @@ public final class LocalCluster implements AutoCloseable {
             layout,
             settings,
             nodeJavaOptions,
-            FileStatus.exists(security.path()) ? security : null, publishedHost);
+            FileStatus.exists(security.path()) ? security : null,
+            publishedHost);
     Runtime.getRuntime().addShutdownHook(new Thread(cluster::close, "cluster-shutdown"));
     return cluster;
   }
@@ -213,7 +218,9 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  /** Adds {@code count} gateways, and that of a published host. Call it once, before {@link #start}. */
+  /**
+   * Adds {@code count} gateways, and that of a published host. Call it once, before {@link #start}.
+   */
   public void addGateways(int count) throws IOException {
     List<String> arguments =
         new ArrayList<>(List.of("gateway", "run", "--endpoints=" + getEndpoints()));
@@ -241,7 +248,8 @@ public final class LocalCluster implements AutoCloseable {
 
   private void addGateway(String name, Address address, List<String> arguments) {
     LocalProcess gateway =
-        new LocalProcess(directory.getPath().resolve(name), address, GATEWAY_JAVA_OPTIONS, arguments);
+        new LocalProcess(
+            directory.getPath().resolve(name), address, GATEWAY_JAVA_OPTIONS, arguments);
     gateway.putEnvironment(Map.of(LocalProcess.EXIT_WITH_PARENT, "true"));
     gateways.add(gateway);
   }
@@ -260,7 +268,8 @@ public final class LocalCluster implements AutoCloseable {
   public void start(ClusterSettings settings, Predicate<byte[]> isEquivalent) throws IOException {
     // A process that was started from its command file outlives a killed owner of the directory.
     stopProcesses();
-    for (LocalProcess process : Stream.of(nodes, managers, gateways).flatMap(List::stream).toList()) {
+    for (LocalProcess process :
+        Stream.of(nodes, managers, gateways).flatMap(List::stream).toList()) {
       Ports.checkAvailable(process.getAddress());
       Ports.checkAvailable(HttpConfig.getDefaultAddress(process.getAddress()));
     }

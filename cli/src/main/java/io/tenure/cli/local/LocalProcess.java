@@ -91,7 +91,9 @@ public final class LocalProcess {
   }
 
   static Address toEndpoint(Address listenAddress) {
-    return listenAddress.isWildcard() ? new Address("127.0.0.1", listenAddress.port()) : listenAddress;
+    return listenAddress.isWildcard()
+        ? new Address("127.0.0.1", listenAddress.port())
+        : listenAddress;
   }
 
   public Path getDirectory() {

@@ -32,7 +32,10 @@ import picocli.CommandLine.Spec;
     },
     sortOptions = false)
 public final class DevCommand implements ServerCommand {
-  @Option(names = "--nodes", paramLabel = "N", description = "The number of nodes. 1 keeps a single copy. Default: 3.")
+  @Option(
+      names = "--nodes",
+      paramLabel = "N",
+      description = "The number of nodes. 1 keeps a single copy. Default: 3.")
   @Nullable Integer nodeCount;
 
   @Option(
@@ -121,7 +124,12 @@ public final class DevCommand implements ServerCommand {
             Objects.requireNonNullElse(basePort, defaults.basePort()));
     try (LocalCluster cluster =
         LocalCluster.open(
-            dataDirectory, layout, settingsOptions.readValues(), nodeJavaOptions, secure, publishedHost)) {
+            dataDirectory,
+            layout,
+            settingsOptions.readValues(),
+            nodeJavaOptions,
+            secure,
+            publishedHost)) {
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stopOnSignal(cluster), "shutdown"));
       try {
         runCluster(cluster, layout, publishedHost);
@@ -133,7 +141,8 @@ public final class DevCommand implements ServerCommand {
     return ExitCodes.SUCCESS;
   }
 
-  private void runCluster(LocalCluster cluster, ClusterLayout layout, @Nullable PublishedHost publishedHost)
+  private void runCluster(
+      LocalCluster cluster, ClusterLayout layout, @Nullable PublishedHost publishedHost)
       throws IOException, InterruptedException {
     cluster.addGateways(gatewayCount);
     PrintWriter errorWriter = spec.commandLine().getErr();
@@ -157,8 +166,8 @@ public final class DevCommand implements ServerCommand {
                     ? layout.listHttpAddresses()
                     : List.of(publishedHost.getHttpEndpoint(layout)))
                 .stream()
-                .map(address -> (security == null ? "http://" : "https://") + address)
-                .collect(Collectors.joining(" ")));
+                    .map(address -> (security == null ? "http://" : "https://") + address)
+                    .collect(Collectors.joining(" ")));
     if (security != null) {
       errorWriter.printf(
           "To connect as the admin:%n  export TENURE_CA_FILE=%s TENURE_CERTIFICATE_FILE=%s"

@@ -92,7 +92,12 @@ class DevCommandTest {
     int basePort = ClusterLayout.createOnFreePorts(1, 1, 4).basePort();
     String endpoint = "127.0.0.2:" + basePort;
     Process dev =
-        startDev(directory, "--nodes=1", "--partitions=4", "--listen=127.0.0.2", "--base-port=" + basePort);
+        startDev(
+            directory,
+            "--nodes=1",
+            "--partitions=4",
+            "--listen=127.0.0.2",
+            "--base-port=" + basePort);
     assertThat(dev.inputReader().readLine())
         .isEqualTo("ready endpoints=%s partitions=4 copies=1", endpoint);
     long token;
@@ -102,7 +107,8 @@ class DevCommandTest {
       client.transaction().fencedBy(lock).put("a", "1").put("b", "2").commitWithResult();
     }
     HttpRequest request =
-        HttpRequest.newBuilder(URI.create("http://127.0.0.2:%d/v1/status".formatted(basePort + 500)))
+        HttpRequest.newBuilder(
+                URI.create("http://127.0.0.2:%d/v1/status".formatted(basePort + 500)))
             .build();
     try (HttpClient http = HttpClient.newHttpClient()) {
       assertThat(http.send(request, BodyHandlers.ofString()).body())
@@ -114,7 +120,8 @@ class DevCommandTest {
     dev.destroy();
     dev.waitFor();
     assertThat(startDev(directory, "--nodes=3").waitFor()).isEqualTo(ExitCodes.INVALID_INPUT);
-    assertThat(startDev(directory, "--listen=127.0.0.2").inputReader().readLine()).startsWith("ready");
+    assertThat(startDev(directory, "--listen=127.0.0.2").inputReader().readLine())
+        .startsWith("ready");
     try (TenureClient client = TenureClient.connect(endpoint);
         Lock lock = client.acquireLock("lock", LockOptions.ttl(Duration.ofSeconds(10)));
         FeedReader reader =

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param epoch rises with every change, from 1
  * @param primaryEpoch the epoch at which {@code primary} was promoted
- * @param inSync at least two members on distinct assigned nodes, {@code primary} among them; one
- *     if {@link #isSingleCopy}
+ * @param inSync at least two members on distinct assigned nodes, {@code primary} among them; one if
+ *     {@link #isSingleCopy}
  * @param assigned the nodes that keep a replica; any other node deletes its replica
  * @param handoverTarget the node to which the primary should hand over, or {@link #NO_NODE}
  * @param handedOver whether the previous primary proposed this promotion, which skips the wait of

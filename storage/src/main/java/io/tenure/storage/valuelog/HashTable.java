@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import io.tenure.storage.disk.NativeCalls;
 import java.lang.foreign.MemorySegment;
+import java.lang.invoke.VarHandle;
 
 /**
  * Maps key hashes to locations, by linear probing in native memory. A slot has two words: the
@@ -17,6 +18,12 @@ final class HashTable {
   static final int ENTRY_BYTES = 25;
 
   private static final int MIN_CAPACITY = 16;
+
+  /**
+   * A reader that sees a replaced location must also see the file that it names. Arm64 needs
+   * release and acquire for that, and on x86-64 they are plain accesses.
+   */
+  private static final VarHandle WORD = JAVA_LONG.arrayElementVarHandle();
 
   interface EntryVisitor {
     void visitEntry(long high, long low, long location);
@@ -80,7 +87,7 @@ final class HashTable {
     long slot = findSlot(high, low);
     long previous = getLowWord(slot) & Location.MASK;
     if (previous != Location.NONE) {
-      slots.setAtIndex(JAVA_LONG, 2 * slot + 1, low | location);
+      WORD.setRelease(slots, 0L, 2 * slot + 1, low | location);
     }
     return previous;
   }
@@ -139,7 +146,7 @@ final class HashTable {
   }
 
   private long getLowWord(long slot) {
-    return slots.getAtIndex(JAVA_LONG, 2 * slot + 1);
+    return (long) WORD.getAcquire(slots, 0L, 2 * slot + 1);
   }
 
   private void setSlot(long slot, long highWord, long lowWord) {

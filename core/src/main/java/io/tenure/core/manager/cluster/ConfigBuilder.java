@@ -48,7 +48,8 @@ final class ConfigBuilder {
       }
       assignedIndexes.set(index);
     }
-    return (inSync.size() >= PartitionConfig.MIN_IN_SYNC || assigned.size() == 1) && inSync.contains(primary);
+    return (inSync.size() >= PartitionConfig.MIN_IN_SYNC || assigned.size() == 1)
+        && inSync.contains(primary);
   }
 
   ConfigBuilder promoteMember(Member member) {

@@ -175,8 +175,8 @@ public final class PlacementPlanner {
         state.getSettings().getInitialNodeCount() == ClusterSettings.SINGLE_COPY_NODE_COUNT
             ? InitialPlacement.placeSingleCopies(state, availableNodeIds[0])
             : state.isPlaced()
-            ? planMaintenance(availableNodeIds, condition, nowNanos)
-            : planFirstPlacement(availableNodeIds, mapChanged);
+                ? planMaintenance(availableNodeIds, condition, nowNanos)
+                : planFirstPlacement(availableNodeIds, mapChanged);
     return assignments.stream()
         .map(assignment -> Change.newBuilder().setAssignment(assignment).build())
         .toList();
