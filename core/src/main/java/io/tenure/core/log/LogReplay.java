@@ -75,7 +75,7 @@ public final class LogReplay {
       log.getAges().restoreSamples(stored.clockSample());
     }
     if (appliedIndex > stored.lastIndex()) {
-      completeInterruptedInstall(log);
+      resetLog(log, stored);
       return;
     }
 
@@ -118,7 +118,7 @@ public final class LogReplay {
         log.restoreRecord(record);
       } else if (!record.getPosition().equals(log.getLastPosition())) {
         checkNotCommitted(log, stored, record);
-        completeInterruptedInstall(log);
+        resetLog(log, stored);
         return;
       }
     }
@@ -142,12 +142,18 @@ public final class LogReplay {
 
   /**
    * Handles a state that its log does not lead to: the process ended between replacing the one and
-   * the other.
+   * the other, or the journal's last batch was damaged.
    */
-  private void completeInterruptedInstall(ReplicaLog log) {
-    // The stored ages may be those of other records at the same indexes.
-    log.getAges().clearSamples();
-    log.resetToState(loop.getNanos(), this::startNextPartition);
+  private void resetLog(ReplicaLog log, RecoveredLog stored) {
+    CommonPrefix.keepRecords(
+        logs.getStore(),
+        log.getState(),
+        stored,
+        () -> {
+          // The stored ages may be those of other records at the same indexes.
+          log.getAges().clearSamples();
+          log.resetToState(loop.getNanos(), this::startNextPartition);
+        });
   }
 
   private static UncheckedIOException createGapException(ReplicaLog log, long index) {

@@ -28,6 +28,9 @@ public interface PartitionState {
   /** Returns the last of the records without changes that follow {@code position}, if known. */
   @Nullable LogPosition findChangelessEnd(LogPosition position);
 
+  /** Returns whether the record at {@code position} is known to be among the applied ones. */
+  boolean includesPosition(LogPosition position);
+
   /**
    * Applies the next committed record, of any kind. On the primary it also answers the call that
    * produced the record.

@@ -90,6 +90,9 @@ public interface LogStore {
    */
   long getFirstIntactIndex(int partition);
 
+  /** Returns the highest index up to {@code maxIndex} that a stored record covers, or 0. */
+  long getLastIntactIndex(int partition, long maxIndex);
+
   /**
    * Returns the first index for a new reader of the earliest record, and defers the deletion of the
    * records from there. It is {@link #getFirstIndex}, unless that record is past the retention and

@@ -167,6 +167,12 @@ final class ArchiveIndex {
     return extents.isEmpty() ? Long.MAX_VALUE : extents.getFirst().firstIndex;
   }
 
+  /** Returns the highest index up to {@code maxIndex} that an extent holds, or 0. */
+  long getLastIndex(long maxIndex) {
+    int count = countStartingBefore(maxIndex + 1);
+    return count == 0 ? 0 : Math.min(maxIndex, extents.get(count - 1).lastIndex);
+  }
+
   boolean hasIndex(long index) {
     int count = countStartingBefore(index + 1);
     return count > 0 && extents.get(count - 1).lastIndex >= index;

@@ -261,6 +261,13 @@ public final class DiskLogStore implements LogStore, Closeable {
   }
 
   @Override
+  public long getLastIntactIndex(int partition, long maxIndex) {
+    PartitionLog log = table.getLog(partition);
+    long index = Math.min(maxIndex, log.getLastIndex());
+    return log.isRetained(index) ? index : log.archiveIndex.getLastIndex(index);
+  }
+
+  @Override
   public long reserveEarliestIndex(int partition) {
     return Math.max(getFirstIndex(partition), retention.deferDeletions(partition) + 1);
   }

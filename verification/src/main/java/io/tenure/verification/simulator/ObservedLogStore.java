@@ -202,6 +202,11 @@ final class ObservedLogStore implements LogStore {
   }
 
   @Override
+  public long getLastIntactIndex(int partition, long maxIndex) {
+    return store.getLastIntactIndex(partition, maxIndex);
+  }
+
+  @Override
   public long getFirstIndex(int partition) {
     long firstIndex = store.getFirstIndex(partition);
     monitor.getCommittedLog(partition).recordFirstRetainedIndex(firstIndex, node.hasLevel3());

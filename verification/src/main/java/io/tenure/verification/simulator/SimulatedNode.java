@@ -226,6 +226,10 @@ public final class SimulatedNode extends SimulatedServer {
     return storage.isStateRolledBack();
   }
 
+  public long getLastIntactIndex(int partition, long maxIndex) {
+    return getAssembly().logStore().getLastIntactIndex(partition, maxIndex);
+  }
+
   public boolean mayLackHistory(int partition) {
     return getAssembly().logStore().mayLackHistory(partition);
   }
@@ -272,11 +276,6 @@ public final class SimulatedNode extends SimulatedServer {
     storage.getHistory().recordCommittedCounter(counter);
   }
 
-  /** Returns whether a start has taken a flipped bit for a torn write of durable records. */
-  public boolean hasLostLastBatch() {
-    return storage.hasLostLastBatch();
-  }
-
   /** Returns whether the stores may have damage that the node has not detected. */
   public boolean hasFlippedBits() {
     return storage.hasFlippedBits();
@@ -321,6 +320,18 @@ public final class SimulatedNode extends SimulatedServer {
     Backup backup = storage.takeStateBackup();
     return () -> {
       beginDiskReplacement("given an old state store");
+      backup.restoreDisk();
+    };
+  }
+
+  /**
+   * Copies only the log store. Restoring it leaves the state ahead of the log, as damage to the
+   * journal's last batch does.
+   */
+  public Backup takeJournalBackup() {
+    Backup backup = storage.takeJournalBackup();
+    return () -> {
+      beginDiskReplacement("given an old journal");
       backup.restoreDisk();
     };
   }

@@ -20,7 +20,6 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -47,7 +46,6 @@ final class SimulatedNodeStorage implements NodeStorage {
   private boolean mirrorsOutdated;
 
   private boolean flippedBits;
-  private boolean lastBatchLost;
   private boolean stateRolledBack;
   private boolean everDamaged;
   private @Nullable ObservedLogStore logStore;
@@ -95,7 +93,6 @@ final class SimulatedNodeStorage implements NodeStorage {
     node.getDisk().wipe();
     stateStore = new MemoryStateStore();
     flippedBits = false;
-    lastBatchLost = false;
   }
 
   @Override
@@ -110,7 +107,6 @@ final class SimulatedNodeStorage implements NodeStorage {
             getLogDirectory(),
             Objects.requireNonNullElse(stateVolume, getLogDirectory()),
             node.getMachine().getBootId());
-    lastBatchLost |= flippedBits && (mirrorsOutdated || lacksDurableRecords(store));
     logsByPartition.values().forEach(log -> log.reset(0, 0, 0));
     for (RecoveredLog log : store.getRecoveredLogs()) {
       getLog(log.partition()).reset(log.base().index(), log.commitIndex(), log.lastIndex());
@@ -160,18 +156,6 @@ final class SimulatedNodeStorage implements NodeStorage {
 
   boolean hasFlippedBits() {
     return flippedBits;
-  }
-
-  boolean hasLostLastBatch() {
-    return lastBatchLost;
-  }
-
-  private boolean lacksDurableRecords(LogStore store) {
-    Map<Integer, Long> lastIndexes = new HashMap<>();
-    store.getRecoveredLogs().forEach(log -> lastIndexes.put(log.partition(), log.lastIndex()));
-    return logsByPartition.entrySet().stream()
-        .anyMatch(
-            log -> lastIndexes.getOrDefault(log.getKey(), 0L) < log.getValue().getDurableIndex());
   }
 
   void flipRandomBit() {
@@ -261,6 +245,16 @@ final class SimulatedNodeStorage implements NodeStorage {
     return () -> {
       stateStore = savedState.copyStore();
       stateRolledBack = true;
+    };
+  }
+
+  SimulatedServer.Backup takeJournalBackup() {
+    Map<String, byte[]> files = getLogDirectory().copyFiles();
+    return () -> {
+      history.recordLoss(getIncarnation(), /* detectable= */ false);
+      mirrorsOutdated = true;
+      everDamaged = true;
+      getLogDirectory().restoreFiles(files);
     };
   }
 

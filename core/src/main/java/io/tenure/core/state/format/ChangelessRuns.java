@@ -65,6 +65,16 @@ public final class ChangelessRuns {
     return runs.stream().filter(run -> run.contains(position)).findAny().map(Run::end).orElse(null);
   }
 
+  /**
+   * Returns whether a run has the primary epoch of {@code position} and reaches its index. An epoch
+   * starts with a record without changes, so the runs hold the ends of the recent epochs.
+   */
+  public boolean reachesPosition(LogPosition position) {
+    return runs.stream()
+        .anyMatch(
+            run -> run.primaryEpoch == position.primaryEpoch() && run.lastIndex >= position.index());
+  }
+
   boolean isEmpty() {
     return runs.isEmpty();
   }

@@ -87,6 +87,13 @@ final class ReplicaState implements PartitionState {
   }
 
   @Override
+  public boolean includesPosition(LogPosition position) {
+    return position.primaryEpoch() == committed.header.appliedPrimaryEpoch
+        ? position.index() <= committed.header.appliedIndex
+        : committed.header.changelessRuns.reachesPosition(position);
+  }
+
+  @Override
   public void applyRecord(LogRecord record) {
     long firstDeadlineMicros =
         committed.applyRecord(

@@ -81,9 +81,8 @@ public final class HistoryIsKept extends Invariant {
     if (log.getRecordsFrom(index).stream().limit(1).anyMatch(node.getLog(partition)::isSaved)) {
       return; // The record has moved to a file of lost records (R7).
     }
-    if (node.findReplicas() == null && (node.hasStateOfAnotherTime() || node.hasLostLastBatch())) {
-      // The fault has destroyed the replica: its log does not lead to its state. A flipped bit in
-      // the journal's last batch does that, because it looks like a torn write.
+    if (node.findReplicas() == null && node.hasStateOfAnotherTime()) {
+      // The fault has destroyed the replica: its log does not lead to its state.
       return;
     }
     if (after.trimIndex() > commitIndex && node.wasSpaceLimited()) {

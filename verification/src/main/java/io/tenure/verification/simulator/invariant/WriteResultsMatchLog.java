@@ -1,12 +1,17 @@
 package io.tenure.verification.simulator.invariant;
 
+import io.tenure.core.store.HistoryBounds;
 import io.tenure.history.HistoryEvent;
 import io.tenure.history.HistoryRecorder;
 import io.tenure.protocol.Keys;
 import io.tenure.protocol.log.Effect;
 import io.tenure.protocol.log.LogRecord;
+import io.tenure.protocol.log.TransactionEntry;
+import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.verification.simulator.SimulatedCluster;
+import io.tenure.verification.simulator.SimulatedNode;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -15,10 +20,15 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * P1, P2 and R10: an acknowledged put is committed at its version, a refused one never commits, and
- * none commits twice.
+ * none commits twice. An intent is applied again only if a forced recovery has kept it and lost the
+ * record that applied it (T12).
  */
 public final class WriteResultsMatchLog extends Invariant {
-  private final Map<Long, Long> indexesByValueId = new HashMap<>();
+  /** The indexes between the end of a recovered replica and the start of its new generation. */
+  private record LostRange(int partition, long lastKeptIndex, long generationIndex) {}
+
+  private final List<LostRange> lostRanges = new ArrayList<>();
+  private final Map<Long, LogRecord> recordsByValueId = new HashMap<>();
   private final Map<Long, Throwable> refusalsByValueId = new HashMap<>();
   private long lastValueId;
 
@@ -43,7 +53,8 @@ public final class WriteResultsMatchLog extends Invariant {
     long valueId = getValueId(value);
     return call.whenComplete(
         (version, failure) -> {
-          Long index = indexesByValueId.get(valueId);
+          LogRecord record = recordsByValueId.get(valueId);
+          Long index = record == null ? null : record.getIndex();
           if (failure == null) {
             checkCondition(
                 version.equals(index),
@@ -64,6 +75,39 @@ public final class WriteResultsMatchLog extends Invariant {
   }
 
   @Override
+  public void onLogReset(
+      SimulatedNode node,
+      int partition,
+      long commitIndex,
+      long baseIndex,
+      HistoryBounds before,
+      HistoryBounds after) {
+    PartitionConfig config = cluster.getConfig(partition);
+    if (baseIndex > 0
+        && baseIndex == config.generationIndex()
+        && config.primary().nodeId() == node.getNodeId()) {
+      lostRanges.add(new LostRange(partition, commitIndex, baseIndex));
+    }
+  }
+
+  private boolean isLost(int partition, LogRecord record) {
+    long index = record.getIndex();
+    return !record.equals(cluster.getCommittedLog(partition).findRecord(index))
+        || lostRanges.stream()
+            .anyMatch(
+                range ->
+                    range.partition == partition
+                        && index > range.lastKeptIndex
+                        && index <= range.generationIndex);
+  }
+
+  private static boolean applySameIntent(LogRecord first, LogRecord second) {
+    return TransactionEntry.readEntry(first.openBody()) instanceof TransactionEntry.Commit earlier
+        && TransactionEntry.readEntry(second.openBody()) instanceof TransactionEntry.Commit later
+        && earlier.prepareIndex() == later.prepareIndex();
+  }
+
+  @Override
   public void onCommitted(int partition, LogRecord record, List<Effect> effects) {
     for (Effect effect : effects) {
       // A dead letter repeats its job's value, once, which JobAttemptsAreCounted checks.
@@ -72,14 +116,14 @@ public final class WriteResultsMatchLog extends Invariant {
           && !TransactionsAreSerializable.isCounter(CommittedModel.decodeKey(put))
           && !CommittedModel.decodeKey(put).startsWith(JobAttemptsAreCounted.POLICY.prefix())) {
         long valueId = getValueId(put.value());
-        Long earlierIndex = indexesByValueId.put(valueId, record.getIndex());
+        LogRecord earlier = recordsByValueId.put(valueId, record);
         Throwable refusal = refusalsByValueId.get(valueId);
         checkCondition(
-            earlierIndex == null,
-            "partition %d: %s repeats the put at index %s",
+            earlier == null || (isLost(partition, earlier) && applySameIntent(earlier, record)),
+            "partition %d: %s repeats the put of %s",
             partition,
             record,
-            earlierIndex);
+            earlier);
         checkCondition(
             refusal == null,
             "partition %d: %s commits a put that was refused with %s",

@@ -176,6 +176,23 @@ class BaseIndexRulesTest extends ScriptedPartition {
   }
 
   @Test
+  void keepsNoLostRecordWhenStartCompletesInstall() {
+    List<LogRecord> lostRecords = loseRecordsOfNodeA();
+    nodeA.resume();
+    cluster.runUntil(() -> lostRecords.stream().allMatch(nodeA.getLog(0)::isSaved));
+    SimulatedServer.Backup journal = nodeA.takeJournalBackup();
+    cluster.runUntil(() -> getCount(nodeA, Counters.Event.SNAPSHOTS_INSTALLED) == 1);
+    nodeA.kill();
+    journal.restoreDisk();
+    rules.holdFrames(frame -> frame.type() == FrameTypes.TRANSFER_REQUEST);
+
+    startNodes(nodeA);
+
+    assertThat(nodeA.getLastIntactIndex(0, lostRecords.getLast().getIndex()))
+        .isLessThan(lostRecords.getFirst().getIndex());
+  }
+
+  @Test
   void savesRecordsBeforeDeletingUnassignedReplica() {
     List<LogRecord> lostRecords = loseRecordsOfNodeA();
     nodeA.kill();

@@ -52,6 +52,15 @@ final class HistoryVariants {
             .replaceSource(
                 "core.rebuild.ReplicaRebuild", "Math.min(findKeptIndex(),", "Math.min(0,"),
         new BrokenVariant(
+                "Start-up deletes the history of a log that is behind its state",
+                "verification.simulator.LostLastBatchTest.keepsLastCopyOfHistory")
+            .replaceSource("core.log.CommonPrefix", "state.getHistoryFloor() == 0", "true"),
+        new BrokenVariant(
+                "Start-up keeps records that the state does not include",
+                "verification.simulator.scenario.BaseIndexRulesTest.keepsNoLostRecordWhenStartCompletesInstall")
+            .replaceSource(
+                "core.log.CommonPrefix", "state.includesPosition(record.getPosition())", "true"),
+        new BrokenVariant(
                 "Replica with lost records keeps none",
                 DELETION + "keepsRecordsBeforeThoseThatRecoveriesMayHaveLost")
             .replaceSource(

@@ -1,0 +1,36 @@
+# History of a log that is behind its state
+
+## Problem
+
+Damage to the journal's last batch looks like a torn write, so the batch is dropped. If the state already includes it, the log no longer leads to the state. Start-up took that for an interrupted install and reset the log,
+which deleted the partition's history without rule 4's confirmation. Seed 18018664 of 974cac74 found it, and `HistoryIsKept` had an exemption for it.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Keep all committed records before the reset | Wrong. After a real interrupted install, the log can hold committed records that a recovery has lost. Readers would get them once a copy closes the gap |
+| The same, unless an install has stored a marker | A new journal entry, and still wrong when the journal's directory alone is rolled back |
+| Write state only after a further journal batch | It prevents the case for one damaged batch, not for two, and makes the write-back wait for the journal |
+| **Keep the records that the state proves** | Chosen. It needs no new format |
+
+A record is in the state's history if the state knows a position of the same primary epoch at or after it. The state knows its applied position. It also knows the ends of the recent epochs,
+because each epoch starts with a record without changes, and `ChangelessRuns` lists the positions that those follow. `CommonPrefix` searches backward from the log's last stored record for the first such record.
+If it reaches a committed record that it cannot prove, the reset keeps what an interrupted install has selected, as before.
+
+The start then waits for the archiver, as a snapshot does. The exemption is removed. `LostLastBatchTest` and `BaseIndexRulesTest` catch a variant for each direction.
+
+## The other resets
+
+| Reset | History |
+| --- | --- |
+| A snapshot | Kept since rule 3 |
+| The deletion of a replica | Confirmed by rule 4 |
+| A forced recovery | The floor rises to the new generation |
+| The last batch held a deletion's reset, and the state is already empty | The log has a gap to its state, which is damage: rule 4 applies to the whole store |
+| A partition without a stored floor | Deleted, as by a snapshot: feature level 2 cannot store records before a gap |
+
+## Seed 18504302
+
+The product was right. The recovered replica ended at index 8589934654, with a prepared intent. The record that had applied the intent was 8589934655, so the forced recovery lost it, and the intent was applied again, as T12 asks.
+`WriteResultsMatchLog` now accepts a repeated put only if the earlier record is after the end of the recovered replica, and both records apply the same intent. A client's put may still never repeat.

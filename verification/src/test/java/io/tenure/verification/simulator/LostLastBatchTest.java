@@ -1,0 +1,78 @@
+package io.tenure.verification.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tenure.core.Counters;
+import io.tenure.protocol.map.ClusterMode;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** R23: a node whose journal has lost its last records keeps the history that precedes them. */
+class LostLastBatchTest extends HistoryScenario {
+  private static final Duration CHECKPOINT_TIME = Duration.ofSeconds(3);
+
+  LostLastBatchTest() {
+    super(ClusterMode.MAX_FEATURE_LEVEL);
+  }
+
+  @Test
+  void keepsLastCopyOfHistory() {
+    FrameRules.Rule rule = holdHistoryRequests();
+    wipeNodes(secondaries);
+    SimulatedServer.Backup journal = primary.takeJournalBackup();
+    long lastIndex = primary.getLog(0).getLastIndex();
+    writeAndLoseRecord(primary, journal);
+    rule.remove();
+    primary.start();
+    cluster.runFor(SETTLE_TIME);
+
+    assertThat(primary.getLog(0).getBaseIndex()).isGreaterThan(lastIndex);
+    primary.kill();
+    assertHistoryIsRestoredAfterStart();
+  }
+
+  @Test
+  void keepsHistoryWhenLostRecordsStartAnEpoch() {
+    SimulatedServer.Backup journal = secondary.takeJournalBackup();
+    long lastIndex = secondary.getLog(0).getLastIndex();
+    primary.kill();
+    writeAndLoseRecord(secondary, journal);
+
+    assertStartKeepsHistory(lastIndex);
+  }
+
+  @Test
+  void keepsRangeBeforeSnapshotWhenLogHasNoLaterRecord() {
+    long lastIndex = secondary.getLog(0).getLastIndex();
+    secondary.kill();
+    cluster.awaitResult(client.putAsync("order/2", "packed"));
+    cluster.runFor(Duration.ofSeconds(1));
+    holdHistoryRequests();
+    wipeNodes(secondaries.subList(1, 2));
+    primary.losePower();
+    secondary.start();
+    cluster.runUntil(
+        () -> secondary.getCounters().getCount(Counters.Event.SNAPSHOTS_INSTALLED) == 1);
+    SimulatedServer.Backup journal = secondary.takeJournalBackup();
+    writeAndLoseRecord(secondary, journal);
+
+    assertStartKeepsHistory(lastIndex);
+  }
+
+  private void writeAndLoseRecord(SimulatedNode node, SimulatedServer.Backup journal) {
+    cluster.awaitResult(client.putAsync("order/3", "packed"));
+    cluster.runFor(CHECKPOINT_TIME);
+    node.losePower();
+    journal.restoreDisk();
+  }
+
+  private void assertStartKeepsHistory(long lastIndex) {
+    holdHistoryRequests();
+    secondary.start();
+    cluster.runUntil(() -> secondary.findReplicas() != null);
+
+    assertThat(secondary.getLog(0).getBaseIndex()).isGreaterThan(lastIndex);
+    assertThat(secondary.getHistoryBounds(0).intactIndex()).isOne();
+    assertThat(secondary.getLastIntactIndex(0, lastIndex)).isEqualTo(lastIndex);
+  }
+}
