@@ -34,3 +34,10 @@ The start then waits for the archiver, as a snapshot does. The exemption is remo
 
 The product was right. The recovered replica ended at index 8589934654, with a prepared intent. The record that had applied the intent was 8589934655, so the forced recovery lost it, and the intent was applied again, as T12 asks.
 `WriteResultsMatchLog` now accepts a repeated put only if the earlier record is after the end of the recovered replica, and both records apply the same intent. A client's put may still never repeat.
+
+## Two seeds of 81454e76
+
+| Seed | Cause |
+| --- | --- |
+| 15550586 | No amplification. A gateway was paused for the idle phase of 62 minutes, and then read that time's `FEED_CHANGES` frames of 3 bytes in one instant. `TrafficIsBounded` counts deliveries, not sends. It is unchanged |
+| 15513724 | Partition 2 had 909 records of up to 1 MiB and two in-sync replicas. Every 5.6 s the manager tried another spare, until all seven nodes were assigned and five of them learners. The first joined after about 350 s, and meanwhile each rotation moved a replica of another partition. Why the manager took the copy for a stall was not found, and it is not fixed |

@@ -72,7 +72,8 @@ public final class ChangelessRuns {
   public boolean reachesPosition(LogPosition position) {
     return runs.stream()
         .anyMatch(
-            run -> run.primaryEpoch == position.primaryEpoch() && run.lastIndex >= position.index());
+            run ->
+                run.primaryEpoch == position.primaryEpoch() && run.lastIndex >= position.index());
   }
 
   boolean isEmpty() {
