@@ -20,6 +20,12 @@ public final class ClusterSpec {
   /** The index above which the logs start. It is positive in a restored cluster. */
   public long baseIndex;
 
+  /**
+   * The number of hosts over which the first nodes are spread, or 0 for a host per node. The nodes
+   * of a host share a process; each still has its own disk, clock and address.
+   */
+  public int hostCount;
+
   /** The number of zones over which nodes are spread, or 0 for none. */
   public int zoneCount;
 

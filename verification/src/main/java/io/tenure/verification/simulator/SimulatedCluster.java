@@ -120,13 +120,19 @@ public final class SimulatedCluster {
 
   /** Starts a node with an empty disk on a new machine. */
   public SimulatedNode addNode() {
-    return addNode("node-" + nodes.size());
+    return addNode("node-" + getNextHostIndex());
   }
 
   /** Like {@link #addNode()}, with {@code hostLabel}. The node still has a machine of its own. */
   public SimulatedNode addNode(String hostLabel) {
-    String zone = spec.zoneCount == 0 ? "" : "zone-" + nodes.size() % spec.zoneCount;
+    String zone = spec.zoneCount == 0 ? "" : "zone-" + getNextHostIndex() % spec.zoneCount;
     return startServer(new SimulatedNode(this, "node-" + nodes.size(), hostLabel, zone), nodes);
+  }
+
+  private int getNextHostIndex() {
+    return spec.hostCount > 0 && nodes.size() < spec.nodeCount
+        ? nodes.size() % spec.hostCount
+        : nodes.size();
   }
 
   /** Starts a manager with an empty disk, which joins the group only if the operator adds it. */

@@ -69,6 +69,10 @@ public final class SimulatedNode extends SimulatedServer {
     storage = new SimulatedNodeStorage(cluster, this);
   }
 
+  public String getHostLabel() {
+    return config.host();
+  }
+
   @Override
   public void start() {
     SimulatedProcess process = startProcess();

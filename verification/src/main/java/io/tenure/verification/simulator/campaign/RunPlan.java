@@ -1,6 +1,7 @@
 package io.tenure.verification.simulator.campaign;
 
 import io.tenure.core.NodeSettings;
+import io.tenure.core.manager.ClusterSettings;
 import io.tenure.protocol.map.ClusterMode;
 import io.tenure.verification.simulator.ClusterSpec;
 import io.tenure.verification.simulator.RandomChoices;
@@ -70,6 +71,10 @@ record RunPlan(
             freezesClients);
     cluster.gatewayCount =
         GATEWAY_COUNTS.get(new SplittableRandom(seed + 1).nextInt(GATEWAY_COUNTS.size()));
+    RandomChoices hostChoices = new RandomChoices(new SplittableRandom(seed + 11).split());
+    if (cluster.nodeCount >= 5 && hostChoices.drawBoolean(0.4)) {
+      cluster.hostCount = hostChoices.drawInt(ClusterSettings.REPLICA_COUNT, cluster.nodeCount - 2);
+    }
     RandomChoices upgradeChoices = new RandomChoices(new SplittableRandom(seed + 2).split());
     Duration finalizeDelay = null;
     if (upgradeChoices.drawBoolean(0.2)) {
@@ -153,9 +158,10 @@ record RunPlan(
 
   String describePlan() {
     NodeSettings settings = cluster.nodeSettings;
-    return "%d nodes, %d managers, %d gateways, %d partitions, %d zones, featureLevel=%d, recordAges=%b, readLease=%s, failureTimeout=%s, retention=%s, retentionBytes=%d, rebuildDelay=%s, faultPhase=%s, idlePhase=%s, %s, %s"
+    return "%d nodes, hostCount=%d, %d managers, %d gateways, %d partitions, %d zones, featureLevel=%d, recordAges=%b, readLease=%s, failureTimeout=%s, retention=%s, retentionBytes=%d, rebuildDelay=%s, faultPhase=%s, idlePhase=%s, %s, %s"
         .formatted(
             cluster.nodeCount,
+            cluster.hostCount,
             cluster.managerCount,
             cluster.gatewayCount,
             cluster.partitionCount,

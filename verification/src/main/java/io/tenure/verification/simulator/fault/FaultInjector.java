@@ -57,6 +57,7 @@ public final class FaultInjector {
         Stream.of(
                 new NetworkFaults(context).listFaults(),
                 new ProcessFaults(context).listFaults(),
+                new ProcessFaults(context).listSharedProcessFaults(),
                 new FreezeFaults(context).listFaults(),
                 new DiskFaults(context).listFaults(),
                 new GatewayFaults(context).listFaults(),

@@ -59,6 +59,34 @@ final class ProcessFaults {
         new Fault("client_crash", _ -> context.crashHost(context.drawClient())));
   }
 
+  /** Returns the faults that hit all nodes of a process at one instant, if any nodes share one. */
+  List<Fault> listSharedProcessFaults() {
+    if (cluster.getSpec().hostCount == 0) {
+      return List.of();
+    }
+    return List.of(
+        createSharedProcessFault("shared_pause", this::pauseHost),
+        createSharedProcessFault("shared_kill", node -> stopServer(node, SimulatedServer::kill)),
+        createSharedProcessFault(
+            "shared_power_loss", node -> stopServer(node, SimulatedServer::losePower)),
+        createSharedProcessFault(
+            "shared_graceful_restart", node -> stopServer(node, SimulatedServer::shutDown)));
+  }
+
+  private Fault createSharedProcessFault(String name, Consumer<SimulatedServer> action) {
+    return Fault.createTolerable(
+        name,
+        server -> {
+          if (server instanceof SimulatedNode target) {
+            cluster.getNodes().stream()
+                .filter(node -> node.getHostLabel().equals(target.getHostLabel()))
+                .forEach(action);
+          } else {
+            action.accept(server);
+          }
+        });
+  }
+
   /** Ends a primary whose last records wait in the sockets of its paused secondaries (R11). */
   private void delayFailover() {
     int partition = choices.drawInt(0, cluster.getSpec().partitionCount - 1);

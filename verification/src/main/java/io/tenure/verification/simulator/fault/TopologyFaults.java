@@ -76,16 +76,22 @@ final class TopologyFaults {
    * leave.
    */
   private boolean prepareDeparture(SimulatedNode node) {
-    if (!hasSpareNode()) {
+    if (!hasSpareNode(node)) {
       addNode();
     }
-    if (hasSpareNode()) {
+    if (hasSpareNode(node)) {
       leavingNodes.add(node);
     }
     return leavingNodes.contains(node);
   }
 
-  private boolean hasSpareNode() {
-    return cluster.getNodes().size() - leavingNodes.size() > ClusterSettings.REPLICA_COUNT;
+  private boolean hasSpareNode(SimulatedNode candidate) {
+    return cluster.getNodes().size() - leavingNodes.size() > ClusterSettings.REPLICA_COUNT
+        && cluster.getNodes().stream()
+                .filter(node -> !node.equals(candidate) && !leavingNodes.contains(node))
+                .map(SimulatedNode::getHostLabel)
+                .distinct()
+                .count()
+            >= ClusterSettings.REPLICA_COUNT;
   }
 }
