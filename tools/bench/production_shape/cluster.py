@@ -24,6 +24,9 @@ class Shape:
     secure: bool
     settings: Sequence[str]
     node_java_options: str
+    nodes_per_host: int = 1
+    process_per_node: bool = False
+    scatter_width: int | None = None
 
 
 def pin_command(cores: Sequence[int], command: Sequence[object]) -> list[str]:
@@ -45,11 +48,11 @@ def create_memory_group(name: str, limit_bytes: int, cleanup: contextlib.ExitSta
 
 
 class Cluster:
-    """Node i and manager i share one set of CPUs and one memory limit, from their start."""
+    """The nodes of host i and manager i share one set of CPUs and one memory limit, from their start."""
 
     def __init__(self, shape: Shape, cores: Sequence[int], directory: Path, cleanup: contextlib.ExitStack) -> None:
         self.shape, self.directory, self.cleanup = shape, directory, cleanup
-        self.node_cores = [cores[index * shape.cores_per_node :][: shape.cores_per_node] for index in range(NODE_COUNT)]
+        self.node_cores = [cores[index * shape.cores_per_node * shape.nodes_per_host :][: shape.cores_per_node * shape.nodes_per_host] for index in range(NODE_COUNT)]
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         security = directory / "security"
         self.server_options = [f"--security-dir={security}"] if shape.secure else []
@@ -57,10 +60,13 @@ class Cluster:
         self.client_options = ["--endpoints", ",".join(self.list_addresses(0)), *self.credentials]
 
     def list_addresses(self, port_offset: int) -> list[str]:
-        return [f"127.0.0.1:{self.shape.base_port + port_offset + index}" for index in range(NODE_COUNT)]
+        return [f"127.0.0.1:{self.shape.base_port + port_offset + index * self.shape.nodes_per_host}" for index in range(NODE_COUNT)]
 
     def list_node_process_ids(self) -> list[int]:
-        return [self.processes[f"node-{index}"].pid for index in range(NODE_COUNT)]
+        return [process.pid for name, process in self.processes.items() if name.startswith("node-")]
+
+    def list_process_names(self, host_index: int) -> list[str]:
+        return [name for name in self.processes if name.split("-")[1] == str(host_index)]
 
     def run_command(self, *arguments: object, check: bool = True) -> str:
         return subprocess.run([self.shape.launcher, *map(str, arguments)], stdout=subprocess.PIPE, stderr=None if check else subprocess.DEVNULL, text=True, check=check).stdout
@@ -71,18 +77,29 @@ class Cluster:
         if is_new and self.shape.secure:
             self.run_command("security", "init", *self.server_options, "--hosts", "127.0.0.1")
         managers = self.list_addresses(MANAGER_PORT_OFFSET)
-        for index, address in enumerate(self.list_addresses(0)):
-            group = create_memory_group(f"tenure-{os.getpid()}-{index}", round(self.shape.memory_gib * 2**30), self.cleanup)
-            self.start_server("manager", index, group, "", "--listen", managers[index])
-            java_options = f"-Xlog:async -Xlog:gc:{self.directory}/gc-{index}.log:timemillis:filecount=0 {self.shape.node_java_options}"
-            self.start_server("node", index, group, java_options, "--name", f"node-{index}", "--host", f"host-{index}", "--listen", address,
-                              "--managers", ",".join(managers), *(f"--set={setting}" for setting in self.shape.settings))
+        for index in range(NODE_COUNT):
+            group = create_memory_group(f"tenure-{os.getpid()}-{index}", round(self.shape.memory_gib * self.shape.nodes_per_host * 2**30), self.cleanup)
+            self.start_server("manager", f"manager-{index}", index, group, "", "--listen", managers[index])
+            self.start_nodes(index, group, managers)
         if is_new:
-            self.run_command("init", "--managers", ",".join(managers), "--partitions", self.shape.partition_count, *self.credentials)
+            options = ["--nodes", NODE_COUNT * self.shape.nodes_per_host] if self.shape.nodes_per_host > 1 else []
+            options += [] if self.shape.scatter_width is None else ["--scatter-width", self.shape.scatter_width]
+            self.run_command("init", "--managers", ",".join(managers), "--partitions", self.shape.partition_count * self.shape.nodes_per_host, *options, *self.credentials)
         self.wait_until_healthy()
 
-    def start_server(self, role: str, index: int, group: Path, java_options: str, *options: str) -> None:
-        name = f"{role}-{index}"
+    def start_nodes(self, index: int, group: Path, managers: Sequence[str]) -> None:
+        node_count = self.shape.nodes_per_host
+        process_count = node_count if self.shape.process_per_node else 1
+        # As under `tenure host run`, a host's JVMs divide its memory and its compiler threads.
+        share_options = f"-XX:MaxRAM={round(self.shape.memory_gib * 1024)}m -XX:CICompilerCount=2" if process_count > 1 else ""
+        for offset in range(process_count):
+            name = f"node-{index}-{offset}" if process_count > 1 else f"node-{index}"
+            java_options = f"-Xlog:async -Xlog:gc:{self.directory}/gc-{name}.log:timemillis:filecount=0 {share_options} {self.shape.node_java_options}"
+            self.start_server("node", name, index, group, java_options, "--name", name, "--host", f"host-{index}", "--managers", ",".join(managers),
+                              "--listen", f"127.0.0.1:{self.shape.base_port + index * node_count + offset}",
+                              *([f"--nodes={node_count}"] if node_count > process_count else []), *(f"--set={setting}" for setting in self.shape.settings))
+
+    def start_server(self, role: str, name: str, index: int, group: Path, java_options: str, *options: str) -> None:
         command = [self.shape.launcher, role, "run", "--data-dir", self.directory / name, *self.server_options, *options]
         with open(self.directory / f"{name}.log", "a") as log:
             process = subprocess.Popen(

@@ -3,6 +3,7 @@ import collections
 import contextlib
 import json
 import os
+import re
 import subprocess
 import sys
 import tempfile
@@ -115,6 +116,8 @@ def run_trial(cluster: Cluster, generator: Generator, probes: Probes, rate_per_c
         if trial.summary["failures"]:
             print_goodput(trial)
         print_costs(trial, sampler, duration_seconds, generator_cpus)
+        if cluster.shape.nodes_per_host > 1:
+            print_host_costs(cluster, sampler)
         if counts:
             print_counts(trial, counts)
         print_slow_seconds(trial, sampler, cluster)
@@ -170,6 +173,14 @@ def print_costs(trial: Trial, sampler: Sampler, duration_seconds: int, generator
     print(f"  CPUs: servers {sum(node[name] for node in nodes for name in micros):.2f}, busiest event loop {max(node['event loop'] for node in nodes):.2f},"
           f" longest run-queue wait of a loop {max(node['event loop queue'] for node in nodes):.2f},"
           f" taken by the host {sum(node['steal'] for node in nodes):.2f}, load {generator_cpus[0]:.1f}, readers {generator_cpus[1]:.1f}; load average {os.getloadavg()[0]:.0f}")
+
+
+def print_host_costs(cluster: Cluster, sampler: Sampler) -> None:
+    """ZGC's heap is shared memory, so RssAnon is the rest."""
+    statuses = "".join(Path(f"/proc/{process_id}/status").read_text() for process_id in cluster.list_node_process_ids())
+    anonymous_kib, thread_count = (sum(map(int, re.findall(rf"^{key}:\s+(\d+)", statuses, re.MULTILINE))) // NODE_COUNT for key in ("RssAnon", "Threads"))
+    compiler_seconds = sum(totals["compiler"] for totals in sampler.totals) / NODE_COUNT
+    print(f"  per host: {anonymous_kib >> 10} MiB outside the heap, {thread_count} threads, {compiler_seconds:.0f} s of compilation since the start")
 
 
 def print_slow_seconds(trial: Trial, sampler: Sampler, cluster: Cluster) -> None:

@@ -55,8 +55,8 @@ class Sampler(threading.Thread):
         while not self.stopped.wait(SAMPLE_INTERVAL_SECONDS):
             cpu_ticks = {line.split()[0]: line.split()[1:] for line in Path("/proc/stat").read_text().splitlines()}
             for index, (totals, cores) in enumerate(zip(self.totals, self.cluster.node_cores, strict=True)):
-                self.add_thread_times(f"node-{index}", totals)
-                self.add_thread_times(f"manager-{index}", totals)
+                for name in self.cluster.list_process_names(index):
+                    self.add_thread_times(name, totals)
                 totals["steal"] = sum(int(cpu_ticks[f"cpu{core}"][7]) for core in cores) * TICK_SECONDS
             self.samples.append(Sample(time.time(), [dict(totals) for totals in self.totals]))
 
