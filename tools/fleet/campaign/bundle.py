@@ -44,6 +44,7 @@ class Bundle:
                  for address in addresses]
         cluster = {"partitions": inventory.partitions, "nodes_per_host": inventory.nodes_per_host, "node_port": NODE_PORT, "manager_port": MANAGER_PORT,
                    "security_dir": str(self.security_directory), "data_dir": str(data_directory), "hosts": hosts}
+        cluster |= {"process_per_node": True} if inventory.process_per_node else {}
         # JSON is a subset of YAML.
         file.write_text(json.dumps(cluster | ({"settings": inventory.settings} if inventory.settings else {}), indent=1))
 

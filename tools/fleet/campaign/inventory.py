@@ -26,6 +26,7 @@ class Inventory:
     collector: str = ""
     set_clocks: bool = False
     nodes_per_host: int = 2
+    process_per_node: bool = False
     host_memory: str = ""
     settings: dict[str, str] = field(default_factory=dict)
 

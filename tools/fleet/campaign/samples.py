@@ -55,9 +55,9 @@ class Sampler(threading.Thread):
             if role == "node":
                 metrics = read_metrics(self.machine, NODE_PORT + int(index))
                 for counter in metrics.keys() & NODE_COUNTERS:
-                    if (counter, process_id) not in self.counters and not self.samples:
+                    if (counter, (process_id, index)) not in self.counters and not self.samples:
                         sample[f"earlier_{counter}"] += metrics[counter]
-                    self.add_counter(sample, counter, process_id, metrics[counter])
+                    self.add_counter(sample, counter, (process_id, index), metrics[counter])  # Nodes can share a process.
             elif role == "manager" and (metrics := read_metrics(self.machine, MANAGER_PORT)).get("manager_is_leader") == 1:
                 sample["degraded_partitions"] = metrics['partitions{health="degraded"}'] + metrics['partitions{health="unavailable"}']
                 sample["moving_partitions"] = metrics["partitions_moving"]

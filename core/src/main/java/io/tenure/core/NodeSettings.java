@@ -1,6 +1,7 @@
 package io.tenure.core;
 
 import io.tenure.protocol.Limits;
+import io.tenure.runtime.ProcessLimits;
 import java.time.Duration;
 
 /**
@@ -91,7 +92,7 @@ public final class NodeSettings {
    */
   @PerMachine
   public int journalSegmentBytes =
-      (int) Math.min(64 << 20, Long.highestOneBit(Runtime.getRuntime().maxMemory() / 16));
+      (int) Math.min(64 << 20, Long.highestOneBit(ProcessLimits.getHeapShareBytes() / 16));
 
   /** How long committed records stay available to feed readers. */
   public Duration retention = Duration.ofHours(24);
@@ -110,21 +111,21 @@ public final class NodeSettings {
    * for RocksDB. With the launcher's heap, the default is about a sixth of the machine's memory.
    */
   @PerMachine
-  public long stateMemoryBytes = Math.max(128L << 20, Runtime.getRuntime().maxMemory() / 5 * 2);
+  public long stateMemoryBytes = Math.max(128L << 20, ProcessLimits.getHeapShareBytes() / 5 * 2);
 
   /** The heap memory for cached and not yet written rows. The default is a quarter of the heap. */
-  @PerMachine public long rowCacheBytes = Runtime.getRuntime().maxMemory() / 4;
+  @PerMachine public long rowCacheBytes = ProcessLimits.getHeapShareBytes() / 4;
 
   /**
    * The memory that callers can make this node hold: a third for requests, responses and streams,
    * and the rest for retry records, leases and locks. The default is 15/32 of the heap, with which
    * a heap of 2 GiB holds a million locks.
    */
-  @PerMachine public long callerMemoryBytes = Runtime.getRuntime().maxMemory() / 32 * 15;
+  @PerMachine public long callerMemoryBytes = ProcessLimits.getHeapShareBytes() / 32 * 15;
 
   /** Throws an {@link IllegalArgumentException} that names the first invalid key. */
   public void validate() {
-    validate(Runtime.getRuntime().maxMemory());
+    validate(ProcessLimits.getHeapShareBytes());
   }
 
   /** Like {@link #validate()}, for a node with another heap than this process. */

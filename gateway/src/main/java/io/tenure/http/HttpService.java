@@ -63,6 +63,8 @@ public final class HttpService {
             () -> NODE_HEADER_BYTES + HEADER_BYTES_PER_PARTITION * monitor.getMaxPartitionCount(),
             monitor,
             BootClock::getNanos)
+        .addCloseAction(clients::closeEngine)
+        .addCloseAction(monitor::closeMetrics)
         .listen(http.listenAddress());
   }
 

@@ -37,6 +37,10 @@ public record Address(String host, int port) {
     return List.of("0.0.0.0", "::", "[::]").contains(host);
   }
 
+  public Address addPortOffset(int portOffset) {
+    return new Address(host, port + portOffset);
+  }
+
   @Override
   public String toString() {
     return host + ":" + port;

@@ -1,5 +1,6 @@
 package io.tenure.transport;
 
+import io.tenure.runtime.ProcessLimits;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -10,7 +11,7 @@ import java.util.function.LongSupplier;
  * not fit is read and discarded, so no connection has to stop reading.
  */
 final class PartialFrameBudget {
-  static final long DEFAULT_CAPACITY_BYTES = Runtime.getRuntime().maxMemory() / 16;
+  static final long DEFAULT_CAPACITY_BYTES = ProcessLimits.getHeapShareBytes() / 16;
 
   /** A frame up to this size is part of its connection's fixed cost. */
   static final int FREE_FRAME_BYTES = 2 << 10;

@@ -13,7 +13,7 @@ import java.util.concurrent.TimeUnit;
  * counts only the peer's delays, so a long queue here discards no handshake.
  */
 final class UnauthenticatedConnections {
-  static final int MAX_CONNECTIONS = Math.min(1024, ProcessLimits.MAX_DESCRIPTORS / 8);
+  static final int MAX_CONNECTIONS = Math.min(1024, ProcessLimits.getDescriptorShare() / 8);
 
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long TIMEOUT_AT_LIMIT_NANOS = TimeUnit.SECONDS.toNanos(2);

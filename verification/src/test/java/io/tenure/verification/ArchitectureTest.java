@@ -87,6 +87,23 @@ class ArchitectureTest {
         .check(CLASSES);
   }
 
+  /** Several nodes can share a heap, so each must use its share of {@code ProcessLimits}. */
+  @Test
+  void nodesDoNotSizeAnythingByTheWholeHeap() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(
+            "io.tenure.core..",
+            "io.tenure.storage..",
+            "io.tenure.server..",
+            "io.tenure.transport..",
+            "io.tenure.http..",
+            "io.tenure.gateway.forward..")
+        .should()
+        .callMethod(Runtime.class, "maxMemory")
+        .check(CLASSES);
+  }
+
   /** These predicates return false after an I/O error. {@code FileStatus} replaces them. */
   @Test
   void serversAndCommandsDoNotTakeFailedStatForAbsence() {

@@ -28,13 +28,21 @@ import org.jspecify.annotations.Nullable;
  * Not modified after it is read.
  */
 public final class ClusterFile {
-  private static final int MAX_NODES_PER_HOST = 100;
   private static final int MAX_PORT = 65_535 - HttpConfig.DEFAULT_PORT_OFFSET;
 
   public int partitions = 1024;
   public int scatterWidth = ClusterSettings.DEFAULT_SCATTER_WIDTH;
   public String dataDir = "/var/lib/tenure";
   public int nodesPerHost = 1;
+
+  /**
+   * Whether each node of a host has a JVM of its own, so that a crash of one leaves the others
+   * running. It is off because each JVM compiles the same code, which slows a cold start, and takes
+   * its own memory. Turn it on if a host's nodes have separate disks. See
+   * journal/large-machines.md.
+   */
+  public boolean processPerNode;
+
   public int nodePort = 7400;
   public int managerPort = 7800;
   public int gatewayPort = 7450;
@@ -192,7 +200,7 @@ public final class ClusterFile {
         "nodes" + suffix,
         countNodes(host),
         host.manager || host.gateway ? 0 : 1,
-        MAX_NODES_PER_HOST);
+        NodeGroupLayout.MAX_NODE_COUNT);
     Limits.checkRange(
         "gateway_port" + suffix,
         Objects.requireNonNullElse(host.gatewayPort, gatewayPort),

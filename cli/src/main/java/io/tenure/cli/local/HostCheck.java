@@ -89,8 +89,10 @@ public final class HostCheck {
   }
 
   private void checkJavaOptions() throws IOException, InterruptedException {
-    List<String> command =
-        new ArrayList<>(new HostProcesses(file, host).createNodes().getFirst().getJvmCommand());
+    HostProcesses processes = new HostProcesses(file, host);
+    List<LocalProcess> nodeProcesses =
+        processes.sharesProcess() ? processes.createNodeGroups() : processes.createNodes();
+    List<String> command = new ArrayList<>(nodeProcesses.getFirst().getJvmCommand());
     command.addAll(List.of("-Xms16m", "-XX:-AlwaysPreTouch", "-version"));
     Process java = new ProcessBuilder(command).redirectErrorStream(true).start();
     // An option such as a debugger's can make it wait.
@@ -99,8 +101,8 @@ public final class HostCheck {
             .completeOnTimeout(java, JVM_TIMEOUT_SECONDS, TimeUnit.SECONDS)
             .thenAccept(process -> process.toHandle().destroyForcibly());
     String output = java.inputReader().lines().collect(Collectors.joining(" "));
-    // The running node has the port of an agent, such as JMX. Two nodes cannot share one.
-    if (java.waitFor() != 0 && !(file.countNodes(host) == 1 && output.contains("already in use"))) {
+    // The running node has the port of an agent, such as JMX. Two JVMs cannot share one.
+    if (java.waitFor() != 0 && !(nodeProcesses.size() == 1 && output.contains("already in use"))) {
       throw new IllegalArgumentException(
           "the JVM does not start with node_java_options: " + output);
     }

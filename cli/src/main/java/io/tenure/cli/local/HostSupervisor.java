@@ -1,36 +1,33 @@
 package io.tenure.cli.local;
 
-import io.tenure.cli.common.ExitCodes;
+import io.tenure.runtime.ProcessLimits;
 import io.tenure.server.process.ConfigurationException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Runs the processes of one host, and restarts those that exit. */
 public final class HostSupervisor implements AutoCloseable {
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
-  private static final Duration MAX_RESTART_DELAY = Duration.ofSeconds(30);
-
-  /** A process that ran this long is restarted without a delay. */
-  private static final Duration STABLE_UPTIME = Duration.ofMinutes(1);
-
-  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(20);
-
   private final Path clusterFile;
   private final String hostName;
   private final HostLock lock;
   private final Consumer<String> eventSink;
 
   /** The managers, the nodes and the gateways. */
-  private final List<List<Restarter>> groups;
+  private final List<List<SupervisedProcess>> groups;
+
+  /**
+   * The node processes of the layout that is not in use, which an earlier supervisor may have left.
+   */
+  private final List<LocalProcess> unusedProcesses;
+
+  private final boolean sharesProcess;
 
   private boolean closed;
 
@@ -44,11 +41,21 @@ public final class HostSupervisor implements AutoCloseable {
     this.hostName = hostName;
     this.eventSink = eventSink;
     HostProcesses processes = readProcesses();
+    this.sharesProcess = processes.sharesProcess();
+    this.unusedProcesses = sharesProcess ? processes.createNodes() : processes.createNodeGroups();
     this.groups =
-        Stream.of(processes.createManagers(), processes.createNodes(), processes.createGateways())
-            .map(group -> group.stream().map(Restarter::new).toList())
+        Stream.of(
+                processes.createManagers(),
+                sharesProcess ? processes.createNodeGroups() : processes.createNodes(),
+                processes.createGateways())
+            .map(group -> group.stream().map(SupervisedProcess::new).toList())
             .toList();
     this.lock = new HostLock(processes.dataDirectory());
+    if (!sharesProcess && !unusedProcesses.isEmpty() && !processes.file().processPerNode) {
+      eventSink.accept(
+          "each node gets its own process, because the hard limit of %d open files is below %d per node"
+              .formatted(ProcessLimits.MAX_DESCRIPTORS, NodeGroupLayout.MIN_DESCRIPTORS_PER_NODE));
+    }
   }
 
   /**
@@ -58,9 +65,12 @@ public final class HostSupervisor implements AutoCloseable {
    */
   public void superviseProcesses() throws IOException, InterruptedException {
     // A supervisor that was killed leaves its processes running.
+    LocalProcess.terminateAll(unusedProcesses, Restarter.STOP_TIMEOUT);
+    unusedProcesses.forEach(LocalProcess::kill);
     stopProcesses();
+    unusedProcesses.forEach(this::deleteCommandFile);
     while (pollProcesses()) {
-      Thread.sleep(POLL_INTERVAL);
+      Thread.sleep(Restarter.POLL_INTERVAL);
     }
   }
 
@@ -87,21 +97,42 @@ public final class HostSupervisor implements AutoCloseable {
       return false;
     }
     lock.renewLock();
-    List<Restarter> restarters = groups.stream().flatMap(List::stream).toList();
-    for (Restarter restarter : restarters) {
-      restarter.pollProcess(System.nanoTime());
-    }
-    if (restarters.stream().allMatch(restarter -> restarter.state == State.MISCONFIGURED)) {
+    if (!Restarter.pollServers(
+        groups.stream().flatMap(List::stream).map(process -> process.restarter).toList())) {
       throw new ConfigurationException("no process of this host can run");
+    }
+    if (sharesProcess && !groups.get(1).getFirst().isAlive()) {
+      unusedProcesses.forEach(HostSupervisor::confirmNodeStop);
     }
     return true;
   }
 
+  /** Answers {@code host stop} for a node whose shared process is down, and so cannot. */
+  private static void confirmNodeStop(LocalProcess node) {
+    try {
+      StopMarker marker = new StopMarker(node.getDirectory());
+      if (marker.isRequested()) {
+        marker.confirmStop();
+      }
+    } catch (IOException _) {
+      // The next poll tries again, and 'host stop' reports its timeout.
+    }
+  }
+
+  /** {@link HostControl} recognizes the layout in use by its command files. */
+  private void deleteCommandFile(LocalProcess process) {
+    try {
+      Files.deleteIfExists(process.getCommandFile());
+    } catch (IOException exception) {
+      eventSink.accept("cannot delete %s: %s".formatted(process.getCommandFile(), exception));
+    }
+  }
+
   /** Stops the nodes first, because their handovers need the managers. */
   private void stopProcesses() {
-    for (List<Restarter> group : groups.reversed()) {
-      List<LocalProcess> processes = group.stream().map(restarter -> restarter.process).toList();
-      LocalProcess.terminateAll(processes, STOP_TIMEOUT);
+    for (List<SupervisedProcess> group : groups.reversed()) {
+      List<LocalProcess> processes = group.stream().map(supervised -> supervised.process).toList();
+      LocalProcess.terminateAll(processes, Restarter.STOP_TIMEOUT);
       processes.forEach(LocalProcess::kill);
     }
   }
@@ -111,85 +142,45 @@ public final class HostSupervisor implements AutoCloseable {
     return new HostProcesses(file, file.getHost(hostName));
   }
 
-  private enum State {
-    SUPERVISED,
-    MISCONFIGURED,
-    STOPPING,
-    STOPPED
-  }
-
-  /** The restart state of one process. */
-  private final class Restarter {
-    private final StopMarker marker;
+  /** The process of one {@link Restarter}. */
+  private final class SupervisedProcess implements Restarter.Server {
     private LocalProcess process;
-    private State state = State.SUPERVISED;
-    private long killNanos;
-    private @Nullable CompletableFuture<Integer> exitCode;
-    private long startNanos = System.nanoTime();
-    private long delayNanos;
-    private boolean markerFailed;
+    final Restarter restarter;
 
-    Restarter(LocalProcess process) {
+    SupervisedProcess(LocalProcess process) {
       this.process = process;
-      this.marker = new StopMarker(process);
+      this.restarter = new Restarter(this, process.getDirectory(), eventSink);
     }
 
-    /** A failure on one process's disk must not end the supervision of the others. */
-    void pollProcess(long nowNanos) {
-      try {
-        updateProcess(nowNanos);
-        markerFailed = false;
-      } catch (IOException exception) {
-        if (!markerFailed) {
-          eventSink.accept(
-              "cannot access the stop marker of %s: %s".formatted(process.getName(), exception));
-        }
-        markerFailed = true;
-      }
+    @Override
+    public boolean isAlive() {
+      return process.isAlive();
     }
 
-    private void updateProcess(long nowNanos) throws IOException {
-      if (marker.isRequested() || marker.isConfirmed()) {
-        advanceStop(nowNanos);
-        return;
-      }
-      if (state == State.STOPPING || state == State.STOPPED) {
-        resumeSupervision(nowNanos);
-      }
-      if (state == State.SUPERVISED) {
-        restartIfExited(nowNanos);
-      }
+    @Override
+    public CompletableFuture<Integer> start() throws IOException {
+      process.putEnvironment(Map.of(LocalProcess.IGNORE_TERMINAL_SIGNALS, "true"));
+      process.start();
+      eventSink.accept(
+          "started %s at %s with pid %d; its log is %s"
+              .formatted(
+                  process.getName(), process.getAddress(), process.getPid(), process.getLogFile()));
+      return process.getExitCode();
     }
 
-    private void advanceStop(long nowNanos) throws IOException {
-      if (!process.isAlive()) {
-        if (marker.isRequested()) {
-          marker.confirmStop();
-        }
-        if (state != State.STOPPED) {
-          state = State.STOPPED;
-          eventSink.accept(
-              "%s is stopped until 'tenure host start %<s'".formatted(process.getName()));
-        }
-      } else if (state == State.SUPERVISED) {
-        state = State.STOPPING;
-        killNanos = nowNanos + STOP_TIMEOUT.toNanos();
-        var _ = process.terminate();
-      } else if (state == State.STOPPING && nowNanos - killNanos >= 0) {
-        // The exit is not awaited, since a hung disk can delay it without limit.
-        process.findHandle().ifPresent(ProcessHandle::destroyForcibly);
-      }
+    @Override
+    public void requestStop() {
+      var _ = process.terminate();
+    }
+
+    @Override
+    public void forceStop() {
+      process.findHandle().ifPresent(ProcessHandle::destroyForcibly);
     }
 
     /** Takes the process's options from the present cluster file. */
-    private void resumeSupervision(long nowNanos) {
-      if (process.isAlive()) {
-        process.kill(); // The marker was deleted by hand, before the exit.
-      }
-      state = State.SUPERVISED;
-      exitCode = null;
-      startNanos = nowNanos;
-      delayNanos = 0;
+    @Override
+    public void reloadOptions() {
       try {
         LocalProcess updated = readProcesses().createProcess(process.getName());
         if (!updated.getDirectory().equals(process.getDirectory())) {
@@ -203,47 +194,9 @@ public final class HostSupervisor implements AutoCloseable {
       }
     }
 
-    private void scheduleRestart(String description, long nowNanos) {
-      delayNanos =
-          nowNanos - startNanos >= STABLE_UPTIME.toNanos()
-              ? 0
-              : Math.clamp(2 * delayNanos, POLL_INTERVAL.toNanos(), MAX_RESTART_DELAY.toNanos());
-      startNanos = nowNanos + delayNanos;
-      eventSink.accept(
-          "%s; restarting it in %d ms"
-              .formatted(description, TimeUnit.NANOSECONDS.toMillis(delayNanos)));
-    }
-
-    private void restartIfExited(long nowNanos) {
-      if (exitCode != null && exitCode.isDone()) {
-        String description = "%s exited with code %d".formatted(process.getName(), exitCode.join());
-        if (exitCode.join() == ExitCodes.INVALID_INPUT) {
-          eventSink.accept(
-              "%s and is not restarted; %s ends with:%n%s"
-                  .formatted(description, process.getLogFile(), process.readLogTail()));
-          state = State.MISCONFIGURED;
-          return;
-        }
-        exitCode = null;
-        scheduleRestart(description, nowNanos);
-      }
-      if (exitCode == null && nowNanos - startNanos >= 0) {
-        process.putEnvironment(Map.of(LocalProcess.IGNORE_TERMINAL_SIGNALS, "true"));
-        try {
-          process.start();
-        } catch (IOException | IllegalStateException exception) {
-          scheduleRestart("%s cannot start: %s".formatted(process.getName(), exception), nowNanos);
-          return;
-        }
-        exitCode = process.getExitCode();
-        eventSink.accept(
-            "started %s at %s with pid %d; its log is %s"
-                .formatted(
-                    process.getName(),
-                    process.getAddress(),
-                    process.getPid(),
-                    process.getLogFile()));
-      }
+    @Override
+    public String describeRefusal() {
+      return "%s ends with:%n%s".formatted(process.getLogFile(), process.readLogTail());
     }
   }
 }

@@ -79,6 +79,17 @@ public final class JavaOptions {
     return index < 0 ? OptionalLong.empty() : OptionalLong.of(parseHeapBytes(options.get(index)));
   }
 
+  /** Returns {@code options} with their initial and maximum heap multiplied by {@code factor}. */
+  static List<String> multiplyHeap(List<String> options, int factor) {
+    return options.stream()
+        .map(
+            option ->
+                INITIAL_HEAP.matcher(option).matches() || MAX_HEAP.matcher(option).matches()
+                    ? option.substring(0, "-Xmx".length()) + parseHeapBytes(option) * factor
+                    : option)
+        .toList();
+  }
+
   private static List<String> splitOptions(String text) {
     return List.of(text.split("[\\s'\"]+", -1));
   }

@@ -254,6 +254,22 @@ public final class LocalCluster implements AutoCloseable {
     gateways.add(gateway);
   }
 
+  /**
+   * Has each node process run {@code nodesPerProcess} of the layout's nodes. Call it once, before
+   * {@link #addGateways}.
+   */
+  public void groupNodes(int nodesPerProcess) {
+    List<LocalProcess> singleNodes = List.copyOf(nodes);
+    nodes.clear();
+    for (int index = 0; index < singleNodes.size() / nodesPerProcess; index++) {
+      nodes.add(
+          singleNodes
+              .get(index)
+              .createNodeGroup(
+                  nodesPerProcess, singleNodes.get(index * nodesPerProcess).getAddress()));
+    }
+  }
+
   /** Starts every process, initializes a new cluster, and waits until every partition serves. */
   public void start() throws IOException {
     start(new ClusterSettings(layout.partitionCount(), layout.nodeCount()));

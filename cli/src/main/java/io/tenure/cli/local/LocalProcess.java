@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -54,7 +55,10 @@ public final class LocalProcess {
   private static final int LOG_TAIL_BYTES = 4096;
 
   private final Path directory;
+  private final Path dataDirectory;
   private final Address address;
+  private final List<String> javaOptions;
+  private final List<String> arguments;
   private final List<String> command;
   private final Map<String, String> environment = new HashMap<>();
   private @Nullable Process child;
@@ -65,15 +69,46 @@ public final class LocalProcess {
   private boolean clusterClosed;
 
   LocalProcess(Path directory, Address address, List<String> javaOptions, List<String> arguments) {
+    this(directory, directory, address, javaOptions, arguments);
+  }
+
+  /** {@code directory} has the pid file and the log, and {@code dataDirectory} is passed on. */
+  LocalProcess(
+      Path directory,
+      Path dataDirectory,
+      Address address,
+      List<String> javaOptions,
+      List<String> arguments) {
     this.directory = directory;
+    this.dataDirectory = dataDirectory;
     this.address = address;
+    this.javaOptions = List.copyOf(javaOptions);
+    this.arguments = List.copyOf(arguments);
     command =
         JavaCommand.createCommand(
             JavaOptions.resolveConflicts(
                 Stream.concat(LOG_OPTIONS.stream(), javaOptions.stream()).toList(),
                 System.getenv()),
             arguments);
-    command.addAll(List.of("--listen", address.toString(), "--data-dir", directory.toString()));
+    command.addAll(List.of("--listen", address.toString(), "--data-dir", dataDirectory.toString()));
+  }
+
+  /**
+   * Returns a process that runs {@code nodeCount} nodes with this node's options, from {@code
+   * firstAddress} on and in subdirectories of its directory.
+   */
+  LocalProcess createNodeGroup(int nodeCount, Address firstAddress) {
+    List<String> groupArguments = new ArrayList<>(arguments);
+    groupArguments.add("--nodes=" + nodeCount);
+    LocalProcess group =
+        new LocalProcess(
+            new NodeGroupLayout(directory).getProcessDirectory(),
+            directory,
+            firstAddress,
+            JavaOptions.multiplyHeap(javaOptions, nodeCount),
+            groupArguments);
+    group.putEnvironment(environment);
+    return group;
   }
 
   /** Returns a name such as {@code node-0} or {@code manager-2}. */
@@ -98,6 +133,11 @@ public final class LocalProcess {
 
   public Path getDirectory() {
     return directory;
+  }
+
+  /** Returns {@link #getDirectory}, or its parent for a process of several nodes. */
+  public Path getDataDirectory() {
+    return dataDirectory;
   }
 
   public Path getLogFile() {
@@ -210,6 +250,14 @@ public final class LocalProcess {
     return command.subList(0, command.indexOf(JavaCommand.MAIN_CLASS));
   }
 
+  /** Returns whether the process runs, with another command line than {@link #start} would use. */
+  boolean isOutdated() throws IOException {
+    Optional<ProcessHandle> handle = findHandle();
+    return handle.isPresent()
+        && !readProcessFile(handle.get().pid(), "cmdline")
+            .equals(ByteStrings.encodeText(String.join("\0", command) + "\0"));
+  }
+
   /** Returns the last three lines of the log, or why it cannot be read. */
   String readLogTail() {
     try (InputStream input = Files.newInputStream(getLogFile())) {
@@ -245,7 +293,7 @@ public final class LocalProcess {
       // The file outlives a killed process, and its pid may have been reused. ProcessHandle.info
       // truncates the command line.
       return readProcessFile(pid, "cmdline")
-              .endsWith(ByteStrings.encodeText("\0--data-dir\0" + directory + "\0"))
+              .endsWith(ByteStrings.encodeText("\0--data-dir\0" + dataDirectory + "\0"))
           ? handle
           : Optional.empty();
     } catch (IOException | NumberFormatException exception) {

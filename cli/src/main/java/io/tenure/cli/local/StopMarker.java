@@ -12,17 +12,17 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Objects;
 
 /**
- * The empty file by which {@link HostControl} keeps one process of a {@link HostSupervisor} down.
- * The former creates {@code NAME.stopping}, and the latter renames it to {@code NAME.stopped} after
- * the exit. It is beside the process's directory, which an operator may then move.
+ * The empty file by which {@link HostControl} keeps the server of a {@link Restarter} down. The
+ * former creates {@code NAME.stopping}, and the latter renames it to {@code NAME.stopped} after the
+ * exit. It is beside the server's directory, which an operator may then move.
  */
 final class StopMarker {
   private final Path requestFile;
   private final Path confirmationFile;
 
-  StopMarker(LocalProcess process) {
-    requestFile = process.getDirectory().resolveSibling(process.getName() + ".stopping");
-    confirmationFile = process.getDirectory().resolveSibling(process.getName() + ".stopped");
+  StopMarker(Path directory) {
+    requestFile = directory.resolveSibling(directory.getFileName() + ".stopping");
+    confirmationFile = directory.resolveSibling(directory.getFileName() + ".stopped");
   }
 
   void requestStop() throws IOException {

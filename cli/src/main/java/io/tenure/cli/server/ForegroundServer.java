@@ -19,11 +19,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Binds the lifetime of this JVM to one node, manager or gateway. */
+/** Binds the lifetime of this JVM to its nodes, manager or gateway. */
 final class ForegroundServer {
   private static final Logger LOG = LoggerFactory.getLogger(ForegroundServer.class);
 
@@ -37,35 +38,57 @@ final class ForegroundServer {
    * failure, and the JVM exits without waiting for its threads.
    */
   static int runUntilTerminated(ServerProcess server, Supplier<Optional<HttpServer>> httpStarter) {
+    AtomicReference<Optional<HttpServer>> http = new AtomicReference<>(Optional.empty());
+    handleSignals(
+        server::isTerminated, () -> stopServer(server, Objects.requireNonNull(http.get())));
+    http.set(httpStarter.get());
+    try {
+      awaitTermination(server, Objects.requireNonNull(http.get()));
+      return ExitCodes.SUCCESS;
+    } finally {
+      LogQueue.flushQueues();
+    }
+  }
+
+  /**
+   * Has SIGTERM and SIGINT halt this JVM after {@code stopAction}, which blocks until nothing
+   * serves.
+   */
+  static void handleSignals(BooleanSupplier isTerminated, Runnable stopAction) {
     if (System.getenv(LocalProcess.IGNORE_TERMINAL_SIGNALS) != null) {
       Libc.ignoreSignal(Libc.SIGINT);
       Libc.ignoreSignal(Libc.SIGHUP);
     }
     LOG.info("Running Tenure {}", Release.VERSION);
-    AtomicReference<Optional<HttpServer>> http = new AtomicReference<>(Optional.empty());
     Runtime.getRuntime()
         .addShutdownHook(
-            new Thread(() -> stopOnSignal(server, Objects.requireNonNull(http.get())), "shutdown"));
+            new Thread(
+                () -> {
+                  if (!isTerminated.getAsBoolean()) {
+                    stopAndHalt(stopAction, ExitCodes.SUCCESS);
+                  }
+                },
+                "shutdown"));
     if (System.getenv(LocalProcess.EXIT_WITH_PARENT) != null) {
       Thread.ofPlatform().name("parent-monitor").daemon().start(ForegroundServer::haltOnParentExit);
     }
-    http.set(httpStarter.get());
+  }
+
+  /** Blocks until {@code server} has stopped, and throws its failure as a command's. */
+  static void awaitTermination(ServerProcess server, Optional<HttpServer> http) {
     try {
       server.getTermination().join();
-      return ExitCodes.SUCCESS;
     } catch (CompletionException exception) {
       if (exception.getCause() instanceof ConfigurationException cause) {
         throw cause;
       }
       if (exception.getCause() instanceof NodeRejectedException cause) {
         // A load balancer still routes to a removed node, whose API calls the other nodes.
-        Objects.requireNonNull(http.get()).ifPresent(ForegroundServer::drainAfterRejection);
+        http.ifPresent(ForegroundServer::drainAfterRejection);
         throw new ConfigurationException(String.valueOf(cause.getMessage()));
       }
       LOG.error("Halting after an unrecoverable failure", exception.getCause());
       throw new CommandException(ExitCodes.UNAVAILABLE, String.valueOf(exception.getCause()));
-    } finally {
-      LogQueue.flushQueues();
     }
   }
 
@@ -87,22 +110,19 @@ final class ForegroundServer {
     haltProcess(ExitCodes.UNAVAILABLE);
   }
 
-  private static void stopOnSignal(ServerProcess server, Optional<HttpServer> http) {
-    if (server.isTerminated()) {
-      return;
-    }
+  /** Halts with {@code exitCode} after {@code stopAction}, or with 3 if that fails or times out. */
+  static void stopAndHalt(Runnable stopAction, int exitCode) {
     LOG.info("Shutting down");
-    Thread.ofPlatform().daemon().start(server::close);
-    int exitCode = ExitCodes.SUCCESS;
     try {
-      CompletableFuture.runAsync(() -> awaitStop(server, http), Thread::startVirtualThread)
+      CompletableFuture.runAsync(stopAction, Thread::startVirtualThread)
+          .thenRunAsync(ForegroundServer::deletePidFiles, Thread::startVirtualThread)
           .orTimeout(SHUTDOWN_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
           .join();
+      haltProcess(exitCode);
     } catch (CompletionException exception) {
       LOG.error("Halting after an incomplete shutdown", exception.getCause());
-      exitCode = ExitCodes.UNAVAILABLE;
+      haltProcess(ExitCodes.UNAVAILABLE);
     }
-    haltProcess(exitCode);
   }
 
   private static void haltProcess(int exitCode) {
@@ -110,14 +130,23 @@ final class ForegroundServer {
     Runtime.getRuntime().halt(exitCode);
   }
 
-  private static void awaitStop(ServerProcess server, Optional<HttpServer> http) {
+  /** Stops {@code server} in an orderly way, and blocks until it and {@code http} serve no more. */
+  static void stopServer(ServerProcess server, Optional<HttpServer> http) {
+    server.requestStop();
     try {
       if (http.isPresent()) {
         http.get().drain(server.getTermination());
       }
       server.getTermination().join();
+    } catch (InterruptedException exception) {
+      throw new CompletionException(exception);
+    }
+  }
+
+  private static void deletePidFiles() {
+    try {
       DataDirectory.deletePidFiles();
-    } catch (InterruptedException | IOException exception) {
+    } catch (IOException exception) {
       throw new CompletionException(exception);
     }
   }

@@ -19,7 +19,9 @@ import picocli.CommandLine.Spec;
 abstract class HostProcessCommand implements Callable<Integer> {
   @Parameters(
       paramLabel = "PROCESS",
-      description = "manager, gateway, or a node, as node-0 or by its name in the cluster.")
+      description =
+          "manager, gateway, a node, as node-0 or by its name in the cluster, or nodes for the"
+              + " process that they share.")
   String processName;
 
   @Mixin HostArguments arguments;
@@ -60,7 +62,7 @@ abstract class HostProcessCommand implements Callable<Integer> {
       control.stopProcess();
     }
     if (starts) {
-      control.startProcess();
+      control.startProcess(spec.commandLine().getErr()::println);
     }
     spec.commandLine()
         .getOut()

@@ -29,6 +29,26 @@ final class HttpOptions {
   @Option(names = "--no-http", description = "Serve no HTTP, metrics or probes.")
   boolean disabled;
 
+  /** Returns the options of the node whose ports are {@code portOffset} higher. */
+  HttpOptions addPortOffset(int portOffset) {
+    HttpOptions options = new HttpOptions();
+    options.listenAddress = listenAddress == null ? null : listenAddress.addPortOffset(portOffset);
+    options.allowedHosts = allowedHosts;
+    options.disabled = disabled;
+    return options;
+  }
+
+  /** Checks that no HTTP port of {@code nodeCount} nodes is the main port of one of them. */
+  void checkPortRanges(Address mainAddress, int nodeCount) {
+    if (!disabled
+        && listenAddress != null
+        && Math.abs(listenAddress.port() - mainAddress.port()) < nodeCount) {
+      throw new IllegalArgumentException(
+          "the ports of --http-listen and --listen, %d and %d, must differ by at least --nodes, which is %d"
+              .formatted(listenAddress.port(), mainAddress.port(), nodeCount));
+    }
+  }
+
   /** Checks the address before any slow start-up work. Returns an empty result if HTTP is off. */
   Optional<HttpConfig> toConfig(Address mainAddress, SecurityConfig security) {
     if (disabled) {

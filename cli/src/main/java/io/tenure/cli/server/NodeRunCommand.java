@@ -1,25 +1,32 @@
 package io.tenure.cli.server;
 
+import io.tenure.cli.local.NodeGroupLayout;
 import io.tenure.core.NodeSettings;
-import io.tenure.gateway.forward.Forwarder;
 import io.tenure.http.HttpConfig;
-import io.tenure.http.HttpService;
+import io.tenure.protocol.Limits;
 import io.tenure.runtime.Address;
+import io.tenure.runtime.ProcessLimits;
+import io.tenure.server.process.ConfigurationException;
 import io.tenure.server.process.HugePages;
 import io.tenure.server.process.NodeConfig;
 import io.tenure.server.process.NodeProcess;
+import io.tenure.server.process.ServerProcess;
 import io.tenure.server.process.ThreadScheduler;
 import io.tenure.server.settings.SettingsBinder;
 import io.tenure.storage.state.NativeLibraries;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** {@code tenure node run}. */
 @Command(
@@ -78,6 +85,16 @@ final class NodeRunCommand implements ServerCommand {
       description = "The failure domain above the host.")
   String zone;
 
+  @Option(
+      names = "--nodes",
+      paramLabel = "N",
+      description =
+          "Run N nodes in this process; use one for every two cores. Node i, from 0, is named"
+              + " NAME-i, has its data in DIR/node-i, and adds i to every port.")
+  @Nullable Integer nodeCount;
+
+  @Spec CommandSpec spec;
+
   @Mixin ServerSecurityOptions securityOptions;
 
   @Mixin HttpOptions httpOptions;
@@ -85,35 +102,79 @@ final class NodeRunCommand implements ServerCommand {
   @Mixin SettingsOptions settingsOptions;
 
   @Override
-  public Integer call() throws IOException {
-    Address address = Objects.requireNonNullElse(advertisedAddress, listenAddress);
-    if (address.isWildcard()) {
+  public Integer call() throws IOException, InterruptedException {
+    if (getAdvertisedAddress().isWildcard()) {
       throw new IllegalArgumentException(
-          "peers cannot connect to %s; pass a reachable address as --advertise".formatted(address));
+          "peers cannot connect to %s; pass a reachable address as --advertise"
+              .formatted(getAdvertisedAddress()));
     }
+    return nodeCount == null ? runSingleNode() : runNodeGroup(nodeCount);
+  }
+
+  private int runSingleNode() throws IOException {
+    NodeLauncher launcher = createLauncher(name, dataDirectory, /* portOffset= */ 0);
+    Optional<HttpConfig> http = launcher.checkAddresses();
+    prepareProcess();
+    NodeProcess process = launcher.startNode();
+    ThreadScheduler.startScheduling(() -> List.of(process));
+    return ForegroundServer.runUntilTerminated(process, () -> launcher.serveHttp(http, process));
+  }
+
+  private int runNodeGroup(int count) throws IOException, InterruptedException {
+    Limits.checkRange("--nodes", count, 1, NodeGroupLayout.MAX_NODE_COUNT);
+    NodeGroupLayout layout = new NodeGroupLayout(dataDirectory);
+    if (NodeProcess.hasIdentity(dataDirectory)) {
+      throw new ConfigurationException(
+          "data directory %s belongs to a single node; with --nodes, pass the directory that holds node-0"
+              .formatted(dataDirectory));
+    }
+    ProcessLimits.setNodeCount(count);
+    List<NodeLauncher> launchers = new ArrayList<>();
+    for (int index = 0; index < count; index++) {
+      launchers.add(
+          createLauncher(
+              NodeGroupLayout.formatNodeName(name, index), layout.getNodeDirectory(index), index));
+    }
+    httpOptions.checkPortRanges(listenAddress, count);
+    prepareProcess();
+    try (var _ = ServerProcess.lockWithDiskSpace(layout.getProcessDirectory())) {
+      return new NodeGroup(launchers, this::reportFailure).superviseNodes();
+    }
+  }
+
+  private Address getAdvertisedAddress() {
+    return Objects.requireNonNullElse(advertisedAddress, listenAddress);
+  }
+
+  private NodeLauncher createLauncher(String nodeName, Path directory, int portOffset)
+      throws IOException {
     NodeSettings settings = new NodeSettings();
     SettingsBinder.bindValues(settingsOptions.readValues(), settings);
     NodeConfig config =
         new NodeConfig(
-            name,
-            dataDirectory,
-            listenAddress,
-            address,
-            Objects.requireNonNullElse(host, address.host()),
+            nodeName,
+            directory,
+            listenAddress.addPortOffset(portOffset),
+            getAdvertisedAddress().addPortOffset(portOffset),
+            Objects.requireNonNullElse(host, getAdvertisedAddress().host()),
             zone,
             managers,
             settings);
-    Optional<HttpConfig> http = httpOptions.toConfig(listenAddress, securityOptions.toConfig());
+    return new NodeLauncher(
+        config, securityOptions.toConfig(), httpOptions.addPortOffset(portOffset));
+  }
+
+  private static void prepareProcess() throws IOException {
     LogQueue.installQueues();
     HugePages.startCollapsingHeap();
     NativeLibraries.loadLibraries();
-    NodeProcess process =
-        NodeProcess.start(
-            config,
-            securityOptions.toConfig(),
-            parts -> Forwarder.attachToNode(parts.assembly().node(), parts.context()));
-    ThreadScheduler.startScheduling(process);
-    return ForegroundServer.runUntilTerminated(
-        process, () -> http.map(httpConfig -> HttpService.serveNode(httpConfig, process, config)));
+  }
+
+  /** Prints {@code failure}, and returns the exit code that it would give a single node. */
+  private int reportFailure(Exception failure) throws Exception {
+    CommandLine command = spec.commandLine();
+    return command
+        .getExecutionExceptionHandler()
+        .handleExecutionException(failure, command, command.getParseResult());
   }
 }

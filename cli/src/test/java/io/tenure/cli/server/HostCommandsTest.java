@@ -75,16 +75,16 @@ class HostCommandsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1,0", "2,2"})
-  void acceptsAnAgentsUsedPortOnlyForASingleNode(int nodeCount, int expectedExitCode)
-      throws IOException {
+  @CsvSource({"1,true,0", "2,true,2", "2,false,0"})
+  void acceptsAnAgentsUsedPortOnlyForASingleProcess(
+      int nodeCount, boolean processPerNode, int expectedExitCode) throws IOException {
     try (ServerSocket agent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       String option =
           "'-agentlib:jdwp=transport=dt_socket,server=y,suspend=n,address=127.0.0.1:%d'"
               .formatted(agent.getLocalPort());
       Files.writeString(
           clusterFile,
-          content
+          ("process_per_node: " + processPerNode + "\n" + content)
               .replace("-Xms64m", option)
               .replace(
                   "name: c, address: 127.0.0.1",

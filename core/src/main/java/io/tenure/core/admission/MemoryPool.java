@@ -2,6 +2,7 @@ package io.tenure.core.admission;
 
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.request.Result;
+import io.tenure.runtime.ProcessLimits;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -40,10 +41,10 @@ public final class MemoryPool {
    * The retained bytes at which a learner stops: 120% of the default capacity. A replica that is
    * read from its store shares fewer strings, and so may be larger than it was when admitted.
    */
-  public static final long MAX_LEARNER_BYTES = Runtime.getRuntime().maxMemory() / 8 * 3;
+  public static final long MAX_LEARNER_BYTES = ProcessLimits.getHeapShareBytes() / 8 * 3;
 
   /** The same for a learner that its partition is blocked on: two copies of a full replica. */
-  public static final long MAX_URGENT_LEARNER_BYTES = Runtime.getRuntime().maxMemory() / 16 * 9;
+  public static final long MAX_URGENT_LEARNER_BYTES = ProcessLimits.getHeapShareBytes() / 16 * 9;
 
   /** The result of {@link #computePeerShareBytes} without pressure. */
   public static final long UNLIMITED_SHARE = Long.MAX_VALUE;

@@ -1,6 +1,7 @@
 package io.tenure.core.log;
 
 import io.tenure.core.NodeSettings;
+import io.tenure.runtime.ProcessLimits;
 
 /** Measures whether a node's disk keeps up with its logs. */
 public final class DiskLoad {
@@ -12,7 +13,7 @@ public final class DiskLoad {
   private long appliedBytesBeforeBacklog;
 
   public DiskLoad(NodeSettings settings, ReplicaLogs logs) {
-    this(settings, logs, Runtime.getRuntime().maxMemory());
+    this(settings, logs, ProcessLimits.getHeapShareBytes());
   }
 
   DiskLoad(NodeSettings settings, ReplicaLogs logs, long heapBytes) {

@@ -73,7 +73,7 @@ public final class Node {
         new Acceptor(
             context.loop(),
             context.clusterId(),
-            ProcessLimits.MAX_DESCRIPTORS,
+            ProcessLimits.getDescriptorShare(),
             CallQueues.computeMaxSessionCount(context));
   }
 

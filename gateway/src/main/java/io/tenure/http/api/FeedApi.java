@@ -18,6 +18,7 @@ import io.tenure.http.server.Route;
 import io.tenure.protocol.Keys;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.access.Permission;
+import io.tenure.runtime.ProcessLimits;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
@@ -51,14 +52,14 @@ public final class FeedApi {
   private static final long READER_BYTES = 20L << 20;
 
   private static final int MAX_STREAMS =
-      Math.clamp(Runtime.getRuntime().maxMemory() / 2 / READER_BYTES, 4, 256);
+      Math.clamp(ProcessLimits.getHeapShareBytes() / 2 / READER_BYTES, 4, 256);
 
   private final LongRequests feedStreams = new LongRequests(MAX_STREAMS, "feed streams");
 
   /** The KiB of large events that all watches together may be writing: an eighth of the heap. */
   private final Semaphore watchMemory =
       new Semaphore(
-          Math.clamp(Runtime.getRuntime().maxMemory() / 8 / 1024, 32 << 10, Integer.MAX_VALUE));
+          Math.clamp(ProcessLimits.getHeapShareBytes() / 8 / 1024, 32 << 10, Integer.MAX_VALUE));
 
   private final GatewayClients clients;
 

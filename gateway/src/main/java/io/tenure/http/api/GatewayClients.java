@@ -5,6 +5,8 @@ import io.tenure.client.TenureClient;
 import io.tenure.client.system.OperationClient;
 import io.tenure.client.system.SharedClient;
 import io.tenure.gateway.forward.LocalCallers;
+import io.tenure.http.server.ApiError;
+import io.tenure.http.server.ApiException;
 import io.tenure.http.server.Exchange;
 import io.tenure.protocol.request.LockStatus;
 import io.tenure.protocol.request.Operation;
@@ -34,6 +36,7 @@ public final class GatewayClients {
   private final @Nullable ServerSecurity security;
   private final boolean insideNode;
   private @Nullable CompletableFuture<Engine> engine;
+  private boolean closed;
 
   public GatewayClients(
       Supplier<List<Address>> endpoints, @Nullable ServerSecurity security, boolean insideNode) {
@@ -102,7 +105,18 @@ public final class GatewayClients {
     return result;
   }
 
+  /** Closes the engine, and fails all later calls. */
+  public synchronized void closeEngine() {
+    closed = true;
+    if (engine != null) {
+      var _ = engine.thenAcceptAsync(connected -> connected.client.getServerClient().close());
+    }
+  }
+
   private synchronized CompletableFuture<Engine> connectEngine() {
+    if (closed) {
+      throw new ApiException(ApiError.UNAVAILABLE, "this server has stopped");
+    }
     if (engine == null || engine.isCompletedExceptionally()) {
       ClientOptions options =
           ClientOptions.endpoints(

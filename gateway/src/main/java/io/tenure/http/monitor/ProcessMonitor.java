@@ -45,6 +45,7 @@ public abstract class ProcessMonitor implements HttpServer.Listener {
   private final @Nullable ServerSecurity security;
   private final @Nullable Path dataDirectory;
   private @Nullable PrometheusMeterRegistry registry;
+  private @Nullable JvmGcMetrics collectorMetrics;
 
   ProcessMonitor(@Nullable ServerSecurity security, @Nullable Path dataDirectory) {
     this.security = security;
@@ -79,6 +80,13 @@ public abstract class ProcessMonitor implements HttpServer.Listener {
                     .tag("status", Integer.toString(key.status))
                     .register(getRegistry()))
         .record(Duration.ofNanos(durationNanos));
+  }
+
+  /** Removes the JVM's listeners, which would keep a stopped server's memory reachable. */
+  public final synchronized void closeMetrics() {
+    if (collectorMetrics != null) {
+      collectorMetrics.close();
+    }
   }
 
   /** Returns null while the process starts. */
@@ -132,10 +140,11 @@ public abstract class ProcessMonitor implements HttpServer.Listener {
   private synchronized PrometheusMeterRegistry getRegistry() {
     if (registry == null) {
       registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+      collectorMetrics = new JvmGcMetrics();
       for (var binder :
           List.of(
               new JvmMemoryMetrics(),
-              new JvmGcMetrics(),
+              collectorMetrics,
               new ProcessorMetrics(),
               new FileDescriptorMetrics(),
               new UptimeMetrics())) {

@@ -19,6 +19,7 @@ import io.tenure.runtime.ProcessLimits;
 import io.tenure.server.process.Ports;
 import io.tenure.server.security.ServerSecurity;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -37,9 +38,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * An HTTP/1.1 listener with one I/O thread of its own, and the limits that its connections share.
  */
-public final class HttpServer {
+public final class HttpServer implements AutoCloseable {
   /** The main port may take half of the descriptors, and storage and peers need the rest. */
-  private static final int MAX_CONNECTIONS = Math.min(16_384, ProcessLimits.MAX_DESCRIPTORS / 4);
+  private static final int MAX_CONNECTIONS =
+      Math.min(16_384, ProcessLimits.getDescriptorShare() / 4);
 
   /** Container runtimes send SIGKILL after 10 s, which a call without a primary can outlast. */
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(9);
@@ -86,6 +88,7 @@ public final class HttpServer {
   private final IntSupplier maxHeaderBytes;
   private final Listener listener;
   private final ReadinessCache readiness;
+  private final List<Runnable> closeActions = new ArrayList<>();
   private @Nullable Channel serverChannel;
   private final LongSupplier clock;
   private final ArrivalBound acceptQueue;
@@ -131,6 +134,19 @@ public final class HttpServer {
       }
       Thread.sleep(STOP_POLL_INTERVAL);
     }
+  }
+
+  /** Has {@link #close} run {@code action}, and returns this server. */
+  public HttpServer addCloseAction(Runnable action) {
+    closeActions.add(action);
+    return this;
+  }
+
+  /** Closes the port and all connections at once. A process that exits need not call it. */
+  @Override
+  public void close() {
+    group.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
+    closeActions.forEach(Runnable::run);
   }
 
   /** Returns whether a request is unanswered. */

@@ -68,7 +68,7 @@ public final class Acceptor {
 
   /** Creates an acceptor. A process that has no cluster yet passes {@link Hello#ANY_CLUSTER}. */
   public Acceptor(EventLoop loop, UUID clusterId) {
-    this(loop, clusterId, ProcessLimits.MAX_DESCRIPTORS, Integer.MAX_VALUE);
+    this(loop, clusterId, ProcessLimits.getDescriptorShare(), Integer.MAX_VALUE);
   }
 
   /**

@@ -18,6 +18,7 @@ import io.tenure.server.process.ReadFailureRecovery.Action;
 import io.tenure.server.security.CertificateKind;
 import io.tenure.server.security.ServerSecurity;
 import io.tenure.server.settings.SettingsBinder;
+import io.tenure.storage.disk.FileStatus;
 import io.tenure.storage.disk.ReadFault;
 import io.tenure.storage.log.DiskFullException;
 import io.tenure.storage.log.DiskLogStore;
@@ -58,7 +59,8 @@ public final class NodeProcess extends ServerProcess {
   private @Nullable ReadFailureRecovery readRecovery;
 
   /** What monitoring may read, on {@code loop} only. */
-  public record Parts(NettyEventLoop loop, NodeContext context, NodeAssembly assembly) {}
+  public record Parts(
+      NettyEventLoop loop, int loopThreadId, NodeContext context, NodeAssembly assembly) {}
 
   private NodeProcess(
       NodeConfig config,
@@ -95,6 +97,11 @@ public final class NodeProcess extends ServerProcess {
     NodeProcess process = new NodeProcess(config, security, directory, startListener);
     process.startThread(config.name(), directory);
     return process;
+  }
+
+  /** Returns whether a node has used {@code dataDirectory}. */
+  public static boolean hasIdentity(Path dataDirectory) throws IOException {
+    return FileStatus.exists(dataDirectory.resolve(NodeDirectory.IDENTITY_FILE));
   }
 
   /** Returns {@code dataDirectory} or the store in it whose disk has the least share free. */
@@ -141,6 +148,7 @@ public final class NodeProcess extends ServerProcess {
       }
     }
     directory.completeLoad(context.clusterId());
+    CompletableFuture<LinuxThread> loopThread = loop.submit(LinuxThread::getCurrentThread);
     CompletableFuture<NodeAssembly> assembly =
         loop.submit(
             () -> {
@@ -155,7 +163,8 @@ public final class NodeProcess extends ServerProcess {
               return node;
             });
     runtime.awaitAny(assembly);
-    Parts started = new Parts(loop, context, assembly.join());
+    runtime.awaitAny(loopThread);
+    Parts started = new Parts(loop, loopThread.join().threadId(), context, assembly.join());
     loop.execute(() -> startListener.accept(started));
     parts = started;
     readRecovery = null;

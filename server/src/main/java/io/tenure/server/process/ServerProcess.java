@@ -7,6 +7,7 @@ import io.tenure.storage.disk.NativeCalls;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,6 +69,11 @@ public abstract class ServerProcess implements AutoCloseable {
     return stopRequest.isDone();
   }
 
+  /** Starts to stop in an orderly way. {@link #close} waits for the end. */
+  public final void requestStop() {
+    stopRequest.complete(null);
+  }
+
   /** Starts to stop without handing primaries over. {@link #close} waits for the end. */
   public final void abort() {
     aborted = true;
@@ -86,7 +92,7 @@ public abstract class ServerProcess implements AutoCloseable {
   /** Stops in an orderly way, and waits until the port and the data directory are released. */
   @Override
   public final void close() {
-    stopRequest.complete(null);
+    requestStop();
     resourceRelease.join();
   }
 
@@ -102,6 +108,11 @@ public abstract class ServerProcess implements AutoCloseable {
   /** Returns whether to start again, on a new runtime, after {@code failure}. */
   boolean prepareRestart(Throwable failure) throws IOException {
     return false;
+  }
+
+  /** Like {@link DataDirectory#lockDirectory}, but waits while the disk is full. */
+  public static DataDirectory lockWithDiskSpace(Path path) throws IOException {
+    return openWithDiskSpace(() -> DataDirectory.lockDirectory(path));
   }
 
   /** Repeats {@code opener} for as long as it fails on a full disk. */

@@ -1,5 +1,6 @@
 package io.tenure.server.process;
 
+import io.tenure.runtime.ProcessLimits;
 import io.tenure.runtime.YieldPoints;
 import io.tenure.transport.NettyEventLoop;
 import java.io.IOException;
@@ -11,7 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
-import java.util.concurrent.CompletionException;
+import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,34 +39,40 @@ public final class ThreadScheduler {
   private final AffinityPolicy policy;
   private Map<LinuxThread, LinuxThread.Times> timesByThread = Map.of();
   private Map<LinuxThread, Rank> ranksByThread = Map.of();
-  private long loopWaitNanos;
+  private final Map<LinuxThread, Long> waitNanosByLoop = new HashMap<>();
   private long lastUpdateNanos = System.nanoTime();
 
   private record Rank(@Nullable ThreadPriority priority, boolean confirmed) {}
 
   ThreadScheduler(LinuxThread referenceThread, int quotaCpuCount) {
-    this.policy = new AffinityPolicy(new Random(), quotaCpuCount);
+    this.policy =
+        new AffinityPolicy(
+            new Random(), quotaCpuCount, ProcessLimits.getNodeCount(), LinuxThread::readCoreId);
     this.referenceThread = referenceThread;
   }
 
-  /** Starts a thread that schedules the others until {@code process} terminates. */
-  public static void startScheduling(NodeProcess process) {
+  /** Starts a thread that schedules the others. {@code nodes} supplies the JVM's present nodes. */
+  public static void startScheduling(Supplier<List<NodeProcess>> nodes) {
     YieldPoints.setHandler(CpuYielder::yieldIfDue);
-    Thread.ofPlatform().name("scheduler").daemon().start(() -> runUpdates(process));
+    Thread.ofPlatform().name("scheduler").daemon().start(() -> runUpdates(nodes));
   }
 
-  private static void runUpdates(NodeProcess process) {
+  private static void runUpdates(Supplier<List<NodeProcess>> nodes) {
     LinuxThread mainThread = new LinuxThread(Math.toIntExact(ProcessHandle.current().pid()));
     ThreadScheduler scheduler = new ThreadScheduler(mainThread, readQuotaCpuCount(mainThread));
     try {
-      while (!process.isTerminated()) {
+      while (true) {
         Thread.sleep(UPDATE_INTERVAL);
-        NodeProcess.Parts parts = process.findParts();
-        LinuxThread loopThread = parts == null ? null : findLoopThread(parts.loop());
-        scheduler.updateThreads(loopThread, LinuxThread.listThreads());
-        if (parts != null && loopThread != null) {
-          parts.loop().reportCpuWait(scheduler.getLoopWaitNanos());
+        Map<LinuxThread, NettyEventLoop> loopsByThread = new HashMap<>();
+        for (NodeProcess node : nodes.get()) {
+          NodeProcess.Parts parts = node.findParts();
+          if (parts != null && !node.isTerminated()) {
+            loopsByThread.put(new LinuxThread(parts.loopThreadId()), parts.loop());
+          }
         }
+        scheduler.updateThreads(loopsByThread.keySet(), LinuxThread.listThreads());
+        loopsByThread.forEach(
+            (thread, loop) -> loop.reportCpuWait(scheduler.getLoopWaitNanos(thread)));
       }
     } catch (IOException | InterruptedException exception) {
       LOGGER.warn("Cannot set the priorities and CPUs of threads: {}", exception.toString());
@@ -77,16 +85,7 @@ public final class ThreadScheduler {
     return cpuCount < mainThread.getAffinity().cardinality() ? cpuCount : Integer.MAX_VALUE;
   }
 
-  /** Returns null if {@code loop} has stopped. */
-  private static @Nullable LinuxThread findLoopThread(NettyEventLoop loop) {
-    try {
-      return loop.submit(LinuxThread::getCurrentThread).join();
-    } catch (CompletionException exception) {
-      return null;
-    }
-  }
-
-  void updateThreads(@Nullable LinuxThread loop, List<LinuxThread> threads) {
+  void updateThreads(Set<LinuxThread> loops, List<LinuxThread> threads) {
     Map<LinuxThread, LinuxThread.Times> previousTimes = timesByThread;
     timesByThread = new HashMap<>();
     long elapsedNanos = System.nanoTime() - lastUpdateNanos;
@@ -95,37 +94,36 @@ public final class ThreadScheduler {
     BitSet allowedCpus = referenceThread.getAffinity();
     boolean needsUsage = policy.canConfine(allowedCpus);
     rankThreads(threads);
-    AffinityPolicy.Usage loopUsage = null;
+    List<AffinityPolicy.Usage> loopUsages = new ArrayList<>();
     List<AffinityPolicy.Usage> otherUsages = new ArrayList<>();
     for (LinuxThread thread : needsUsage ? threads : List.<LinuxThread>of()) {
       ThreadPriority priority = Objects.requireNonNull(ranksByThread.get(thread)).priority;
-      if (thread.equals(loop)) {
-        loopUsage = measureUsage(thread, ThreadPriority.NORMAL, previousTimes, elapsedNanos);
+      if (loops.contains(thread)) {
+        loopUsages.add(measureUsage(thread, ThreadPriority.NORMAL, previousTimes, elapsedNanos));
       } else if (priority != null) {
         otherUsages.add(measureUsage(thread, priority, previousTimes, elapsedNanos));
       }
     }
 
-    loopWaitNanos = loop == null ? 0 : measureMeanWait(loop, previousTimes);
+    waitNanosByLoop.clear();
+    loops.forEach(loop -> waitNanosByLoop.put(loop, measureMeanWait(loop, previousTimes)));
 
     boolean wasConfined = policy.isConfining();
-    policy.updateUsage(allowedCpus, loopUsage, otherUsages);
+    policy.updateUsage(allowedCpus, loopUsages, otherUsages);
     // A new thread inherits its creator's CPUs, so an unchanged decision is applied again.
     if (wasConfined
         || policy.isConfining()
-        || allowedCpus.cardinality() <= AffinityPolicy.MAX_CPU_COUNT) {
+        || allowedCpus.cardinality() <= policy.getMaxCpuCount()) {
       for (AffinityPolicy.Usage usage : otherUsages) {
         new LinuxThread(usage.threadId()).setAffinity(policy.getThreadCpus(usage.threadId()));
       }
-      if (loop != null) {
-        loop.setAffinity(policy.getLoopCpus());
-      }
+      loops.forEach(loop -> loop.setAffinity(policy.getLoopCpus(loop.threadId())));
     }
   }
 
-  /** Returns the loop's mean wait for a CPU between the last two updates. */
-  long getLoopWaitNanos() {
-    return loopWaitNanos;
+  /** Returns the mean wait of {@code loop} for a CPU between the last two updates. */
+  long getLoopWaitNanos(LinuxThread loop) {
+    return waitNanosByLoop.getOrDefault(loop, 0L);
   }
 
   private long measureMeanWait(

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -41,8 +42,8 @@ class ThreadSchedulerTest {
     LinuxThread reference = startWorker("reference");
     LinuxThread worker = startWorker(workerName);
     ThreadScheduler scheduler = new ThreadScheduler(reference, 2);
-    scheduler.updateThreads(null, List.of(reference, worker));
-    scheduler.updateThreads(null, List.of(reference, worker));
+    scheduler.updateThreads(Set.of(), List.of(reference, worker));
+    scheduler.updateThreads(Set.of(), List.of(reference, worker));
     assertThat(readNice(worker)).isEqualTo(Math.min(19, readNice(reference) + expectedIncrement));
   }
 
@@ -63,7 +64,7 @@ class ThreadSchedulerTest {
   void raisesThePriorityOfTheJournalAsFarAsTheProcessMay() throws Exception {
     LinuxThread reference = startWorker("reference");
     LinuxThread journal = startWorker("journal-sync");
-    new ThreadScheduler(reference, 2).updateThreads(null, List.of(reference, journal));
+    new ThreadScheduler(reference, 2).updateThreads(Set.of(), List.of(reference, journal));
 
     // nice(1) keeps the inherited value if the kernel refuses the change.
     Process probe =
@@ -87,14 +88,14 @@ class ThreadSchedulerTest {
     ThreadScheduler scheduler = new ThreadScheduler(reference, 2);
     waitUntil(
         () -> {
-          scheduler.updateThreads(loop, threads);
+          scheduler.updateThreads(Set.of(loop), threads);
           return loop.getAffinity().cardinality() == 1;
         });
     BitSet cpus = worker.getAffinity();
     cpus.xor(loop.getAffinity());
     assertThat(cpus).isEqualTo(twoCpus);
 
-    scheduler.updateThreads(null, threads);
+    scheduler.updateThreads(Set.of(), threads);
     assertThat(threads).allMatch(thread -> thread.getAffinity().equals(twoCpus));
   }
 

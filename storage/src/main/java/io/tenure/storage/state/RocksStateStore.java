@@ -3,6 +3,7 @@ package io.tenure.storage.state;
 import io.tenure.core.store.DataDamagedException;
 import io.tenure.runtime.ByteWriter;
 import io.tenure.runtime.DiskFile;
+import io.tenure.runtime.ProcessLimits;
 import io.tenure.runtime.StateStore;
 import io.tenure.storage.DiskErrors;
 import io.tenure.storage.FileHeader;
@@ -35,6 +36,7 @@ import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
+import org.rocksdb.Priority;
 import org.rocksdb.RateLimiter;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -212,7 +214,10 @@ final class RocksStateStore implements StateStore {
       RocksDB.loadLibrary();
       // The default environment registers an exit handler that joins RocksDB's threads. It would
       // wait for ever for one that is inside FlushBarrier when the JVM stops.
-      var _ = Env.getDefault();
+      // Its pools serve all nodes of the process, and a node's hung disk must not block the others.
+      Env.getDefault()
+          .setBackgroundThreads(ProcessLimits.getNodeCount(), Priority.HIGH)
+          .setBackgroundThreads(2 * ProcessLimits.getNodeCount(), Priority.LOW);
       NativeCalls.skipExitHandlers();
       nativeLibraryLoaded = true;
     }

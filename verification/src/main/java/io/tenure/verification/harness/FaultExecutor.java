@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -140,7 +141,7 @@ final class FaultExecutor {
         },
         server -> {
           if (server.shim.getFailedSyncCount() > earlierFailureCounts.getOrDefault(server, 0)
-              && !awaitExit(server)) {
+              && !(server.runsSeveralNodes() ? awaitNodeExit(server) : awaitExit(server))) {
             report.addFailure(server + " kept running after a failed sync (R16)");
           }
           cutPower(server);
@@ -152,6 +153,18 @@ final class FaultExecutor {
   /** Every server must outlast a full disk. */
   private void fillDisks() throws IOException, InterruptedException {
     runPhases(server -> server.shim.setDiskFull(true), server -> server.shim.setDiskFull(false));
+  }
+
+  /** A node that shares its process ends with the same code, which the process logs. */
+  private static boolean awaitNodeExit(ServerHost server) throws IOException {
+    long startNanos = System.nanoTime();
+    while (!server.hasLoggedSinceStart("exited with code 3") && server.process.isAlive()) {
+      if (System.nanoTime() - startNanos >= EXIT_TIMEOUT.toNanos()) {
+        return false;
+      }
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(100));
+    }
+    return true;
   }
 
   private static boolean awaitExit(ServerHost server) {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** A schedule file. docs/fault-testing.md describes its keys. */
 final class FaultSchedule {
   public int nodes = 3;
+  public int nodesPerProcess = 1;
   public int managers = 3;
   public int gateways;
   public int partitions = 64;
@@ -47,6 +48,16 @@ final class FaultSchedule {
   }
 
   void validate() {
+    if (nodesPerProcess < 1 || nodes % nodesPerProcess != 0) {
+      throw new IllegalArgumentException(
+          "nodes_per_process is %d; expected a divisor of nodes, which is %d"
+              .formatted(nodesPerProcess, nodes));
+    }
+    if (nodesPerProcess > 1
+        && listFaults().stream().anyMatch(fault -> fault.getType().replacesFiles())) {
+      throw new IllegalArgumentException(
+          "wiped_disk, old_disk and corrupt_disk need nodes_per_process: 1");
+    }
     listFaults().forEach(fault -> fault.validate(this));
     for (FaultSpec fault : timedFaults) {
       if (fault.at.compareTo(duration) >= 0) {

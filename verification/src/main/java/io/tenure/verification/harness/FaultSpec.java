@@ -28,6 +28,10 @@ final class FaultSpec {
     OLD_DISK,
     CORRUPT_DISK;
 
+    boolean replacesFiles() {
+      return this == WIPED_DISK || this == OLD_DISK || this == CORRUPT_DISK;
+    }
+
     boolean blocksLinks() {
       return this == PARTITION || this == SILENT_DEATH || this == POWER_LOSS;
     }

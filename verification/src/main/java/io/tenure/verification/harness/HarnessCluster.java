@@ -18,6 +18,7 @@ import io.tenure.core.manager.proto.ServerReport;
 import io.tenure.http.HttpConfig;
 import io.tenure.protocol.map.ClusterMap;
 import io.tenure.protocol.map.PartitionConfig;
+import io.tenure.runtime.Address;
 import io.tenure.runtime.Units;
 import java.io.Closeable;
 import java.io.IOException;
@@ -58,6 +59,9 @@ final class HarnessCluster implements Closeable {
             schedule.settings,
             List.of(),
             schedule.audit);
+    if (schedule.nodesPerProcess > 1) {
+      cluster.groupNodes(schedule.nodesPerProcess);
+    }
     cluster.addGateways(schedule.gateways);
     SecurityDirectory security = cluster.findSecurityDirectory();
     if (security != null) {
@@ -78,13 +82,14 @@ final class HarnessCluster implements Closeable {
   void startProcesses() throws IOException {
     if (schedule.needsProxies()) {
       for (ServerHost destination : servers) {
-        for (Host source : listHosts()) {
-          network.addProxy(source, destination, destination.process.getAddress().port());
+        int portCount = destination.runsSeveralNodes() ? schedule.nodesPerProcess : 1;
+        for (int offset = 0; offset < portCount; offset++) {
+          Address address = destination.process.getAddress().addPortOffset(offset);
+          for (Host source : listHosts()) {
+            network.addProxy(source, destination, address.port());
+          }
+          network.addProxy(clients, destination, HttpConfig.getDefaultAddress(address).port());
         }
-        network.addProxy(
-            clients,
-            destination,
-            HttpConfig.getDefaultAddress(destination.process.getAddress()).port());
       }
     }
     cluster.start();

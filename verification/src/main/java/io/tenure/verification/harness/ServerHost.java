@@ -42,8 +42,11 @@ final class ServerHost extends Host {
 
   ServerHost(LocalProcess process, Kind kind, Path library, RunReport report) throws IOException {
     super(
-        process.getName(),
-        new FaultShim(library, library.resolveSibling(process.getName()), process.getDirectory()));
+        process.getDataDirectory().getFileName().toString(),
+        new FaultShim(
+            library,
+            library.resolveSibling(process.getDataDirectory().getFileName()),
+            process.getDataDirectory()));
     this.process = process;
     this.kind = kind;
     this.backupDirectory = library.resolveSibling(name).resolve("backup");
@@ -52,6 +55,10 @@ final class ServerHost extends Host {
 
   boolean isManager() {
     return kind == Kind.MANAGER;
+  }
+
+  boolean runsSeveralNodes() {
+    return !process.getDataDirectory().equals(process.getDirectory());
   }
 
   void startProcess() throws IOException {

@@ -21,7 +21,8 @@ final class TargetSelector {
 
   static void validateTarget(String target, FaultSchedule schedule, boolean allowsClients) {
     List<String> names = new ArrayList<>(KEYWORDS);
-    IntStream.range(0, schedule.nodes).forEach(index -> names.add("node-" + index));
+    IntStream.range(0, schedule.nodes / schedule.nodesPerProcess)
+        .forEach(index -> names.add("node-" + index));
     IntStream.range(0, schedule.managers).forEach(index -> names.add("manager-" + index));
     if (schedule.gateways > 0) {
       names.addAll(List.of("any-gateway", "gateways"));
@@ -77,7 +78,7 @@ final class TargetSelector {
                         cluster.awaitManagerLeader().getMap(),
                         target.substring(PRIMARY_PREFIX.length()))
                     : target;
-            yield server -> server.name.equals(name);
+            yield server -> server.name.equals(name) || name.startsWith(server.name + "-");
           }
         };
     return cluster.servers.stream().filter(filter).toList();

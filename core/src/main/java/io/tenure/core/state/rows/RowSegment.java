@@ -1,5 +1,6 @@
 package io.tenure.core.state.rows;
 
+import io.tenure.runtime.ProcessLimits;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -29,7 +30,7 @@ final class RowSegment {
   private static final int OVERHEAD_BYTES = 88;
 
   private static final int LARGE_PAGE_BYTES = 2 << 20;
-  private static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory();
+  private static final long MAX_HEAP_BYTES = ProcessLimits.MAX_HEAP_BYTES;
   private static final int MAX_USE_COUNT = 3;
 
   // The offsets of the header's fields.
