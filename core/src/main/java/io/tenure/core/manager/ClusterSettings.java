@@ -3,8 +3,15 @@ package io.tenure.core.manager;
 import io.tenure.core.manager.proto.Bootstrap;
 import io.tenure.core.manager.proto.Change;
 import io.tenure.core.manager.proto.Command;
+import io.tenure.core.manager.proto.SiteChange;
+import io.tenure.core.manager.proto.SiteRecord;
+import io.tenure.core.manager.proto.SiteRoleCode;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.map.ClusterMode;
+import io.tenure.protocol.map.SiteState;
+import io.tenure.runtime.Address;
+import java.util.List;
+import java.util.UUID;
 
 /**
  * The settings that are fixed when a cluster is created.
@@ -68,6 +75,35 @@ public record ClusterSettings(
 
   /** With a {@code featureLevel} of 0, returns the command that release 0.2.0 wrote. */
   public byte[] toBootstrapCommand(int featureLevel) {
+    return createBootstrapCommand(featureLevel).build().toByteArray();
+  }
+
+  /**
+   * Returns the first command of a standby, whose partition count and base index must be the active
+   * site's. It attaches itself.
+   *
+   * @param siteId a random number other than 0
+   * @param activeEndpoints nodes of the active site
+   */
+  public byte[] toStandbyBootstrapCommand(
+      UUID clusterId, long siteId, long activeTerm, List<Address> activeEndpoints) {
+    SiteRecord.Builder site =
+        SiteRecord.newBuilder()
+            .setVersion(1)
+            .setRole(SiteRoleCode.SITE_STANDBY)
+            .setAttachment(SiteRecord.Attachment.ATTACHING)
+            .setTerm(activeTerm + 1)
+            .setSealId(SiteState.getFirstNumber(activeTerm + 1))
+            .setClusterId(clusterId.toString())
+            .setSiteId(siteId)
+            .addAllPeerEndpoints(activeEndpoints.stream().map(Address::toString).toList());
+    return createBootstrapCommand(ClusterMode.MAX_FEATURE_LEVEL)
+        .addChanges(Change.newBuilder().setSite(SiteChange.newBuilder().setRecord(site)))
+        .build()
+        .toByteArray();
+  }
+
+  private Command.Builder createBootstrapCommand(int featureLevel) {
     Bootstrap.Builder bootstrap =
         Bootstrap.newBuilder()
             .setPartitionCount(partitionCount)
@@ -82,6 +118,6 @@ public record ClusterSettings(
     if (featureLevel > 0) {
       command.addChanges(Change.newBuilder().setInitialFeatureLevel(featureLevel));
     }
-    return command.build().toByteArray();
+    return command;
   }
 }

@@ -29,12 +29,23 @@ public final class ManagerSettings {
   /** How long a starting manager waits for the others between warnings that name them (R17). */
   public Duration recoveryTimeout = Duration.ofSeconds(10);
 
+  /**
+   * The longest lease once the cluster has had a standby, and so how long a forced promotion
+   * withholds locks (S7).
+   */
+  public Duration maxLeasePeriod = Duration.ofMillis(Limits.MAX_LEASE_MILLIS);
+
   /** Throws an {@link IllegalArgumentException} that names the first invalid key. */
   public void validate() {
     Limits.checkRange("rebuild_delay in ms", rebuildDelay.toMillis(), 0, 30 * 86_400_000L);
     Limits.checkRange("recovery_timeout in ms", recoveryTimeout.toMillis(), 0, 30 * 86_400_000L);
     Limits.checkRange(
         "unlinked_primary_timeout in ms", unlinkedPrimaryTimeout.toMillis(), 1000, 86_400_000);
+    Limits.checkRange(
+        "max_lease_period in ms",
+        maxLeasePeriod.toMillis(),
+        Limits.MIN_LEASE_MILLIS,
+        Limits.MAX_LEASE_MILLIS);
     Limits.checkRange("max_rebuilds_per_node", maxRebuildsPerNode, 1, 1024);
     Limits.checkRange("primary_balance_delay in ms", primaryBalanceDelay.toMillis(), 0, 86_400_000);
     Limits.checkRange(

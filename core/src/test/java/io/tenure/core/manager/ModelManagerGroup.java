@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 
 /** Three manager services on one shared log. The test appoints the leader. */
 final class ModelManagerGroup {
@@ -29,9 +30,17 @@ final class ModelManagerGroup {
   List<Address> outdatedAddresses;
 
   ModelManagerGroup(Simulation simulation, ClusterSettings settings) {
-    log.add(settings.toBootstrapCommand(/* featureLevel= */ 0));
+    this(simulation, "", settings.toBootstrapCommand(/* featureLevel= */ 0), new ManagerSettings());
+  }
+
+  ModelManagerGroup(
+      Simulation simulation, String hostPrefix, byte[] bootstrapCommand, ManagerSettings settings) {
+    log.add(bootstrapCommand);
     for (int i = 0; i < 3; i++) {
-      managers.add(new Manager(simulation.addMachine("manager-" + i).startProcess("manager")));
+      managers.add(
+          new Manager(
+              simulation.addMachine(hostPrefix + "manager-" + i).startProcess("manager"),
+              settings));
     }
     electLeader(0);
   }
@@ -60,12 +69,10 @@ final class ModelManagerGroup {
     final Address address;
     private int appliedCount;
 
-    Manager(SimulatedProcess process) {
+    Manager(SimulatedProcess process, ManagerSettings settings) {
       this.process = process;
       address = process.getMachine().getAddress(7500);
-      service =
-          new ManagerService(
-              process.getEventLoop(), process.getNetwork(), this, new ManagerSettings());
+      service = new ManagerService(process.getEventLoop(), process.getNetwork(), this, settings);
       Acceptor acceptor = new Acceptor(process.getEventLoop(), CLUSTER_ID);
       acceptor.addService(Role.NODE, service);
       try {
@@ -92,7 +99,8 @@ final class ModelManagerGroup {
 
     @Override
     public Map<Address, ServerReport> getManagerReports() {
-      return Map.of();
+      ServerReport report = ServerReport.newBuilder().setSupportsSites(true).build();
+      return getAddresses().stream().collect(Collectors.toMap(member -> member, _ -> report));
     }
 
     @Override

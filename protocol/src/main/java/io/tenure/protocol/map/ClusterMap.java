@@ -97,8 +97,11 @@ public final class ClusterMap {
     return true;
   }
 
-  /** Returns the update that brings a map at {@code baseVersion} to this one. */
-  public MapUpdate createUpdate(long baseVersion) {
+  /** Returns the update that brings a map at {@code knownVersion} to this one. */
+  public MapUpdate createUpdate(long knownVersion) {
+    // A version of another term may be the other site's.
+    long baseVersion =
+        SiteState.getTermOf(knownVersion) == SiteState.getTermOf(version) ? knownVersion : 0;
     List<NodeInfo> changedNodes =
         nodesById.values().stream()
             .filter(node -> nodeVersions.getOrDefault(node.id(), version) > baseVersion)

@@ -85,9 +85,11 @@ public record IndexWindow(
   }
 
   public IndexWindow raiseLimit(long newLimitIndex) {
-    return newLimitIndex <= limitIndex
-        ? this
-        : new IndexWindow(baseIndex, newLimitIndex, recoveries, earlierRecoveries);
+    return newLimitIndex <= limitIndex ? this : withLimit(newLimitIndex);
+  }
+
+  public IndexWindow withLimit(long newLimitIndex) {
+    return new IndexWindow(baseIndex, newLimitIndex, recoveries, earlierRecoveries);
   }
 
   /**

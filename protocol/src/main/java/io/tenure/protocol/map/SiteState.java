@@ -23,6 +23,8 @@ import java.util.List;
  * @param holdoffMillis how long a partition grants nothing after {@code grantsWithheld} has become
  *     false (S7)
  * @param peerEndpoints nodes of the other site
+ * @param closureRound at a standby, its remainder by 4 is the phase of S2: 0 allows snapshots, 1
+ *     ends them, 2 reads end positions, and 3 allows a promotion
  */
 public record SiteState(
     SiteRole role,
@@ -34,11 +36,12 @@ public record SiteState(
     boolean forced,
     boolean grantsWithheld,
     long holdoffMillis,
-    List<Address> peerEndpoints) {
+    List<Address> peerEndpoints,
+    long closureRound) {
   /** The state of a cluster that has never had a standby. */
   public static final SiteState SINGLE =
       new SiteState(
-          SiteRole.ACTIVE, 0, 0, 0, Limits.MAX_LEASE_MILLIS, 0, false, false, 0, List.of());
+          SiteRole.ACTIVE, 0, 0, 0, Limits.MAX_LEASE_MILLIS, 0, false, false, 0, List.of(), 0);
 
   private static final int TERM_SHIFT = 32;
 
@@ -83,6 +86,7 @@ public record SiteState(
     writer.writeBoolean(grantsWithheld);
     writer.writeVarLong(holdoffMillis);
     writer.writeList(peerEndpoints, (address, target) -> target.writeString(address.toString()));
+    writer.writeVarLong(closureRound);
   }
 
   static SiteState decode(ByteReader reader) {
@@ -96,6 +100,7 @@ public record SiteState(
         reader.readBoolean(),
         reader.readBoolean(),
         reader.readVarLong(),
-        reader.readList(source -> Address.parse(source.readString())));
+        reader.readList(source -> Address.parse(source.readString())),
+        reader.readVarLong());
   }
 }

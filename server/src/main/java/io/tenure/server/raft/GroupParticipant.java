@@ -189,13 +189,15 @@ final class GroupParticipant implements RaftReplica.Listener {
                 .putAllSettings(report.getSettingsMap())
                 .setVersion(report.getVersion())
                 .setReusesNodeIds(report.getReusesNodeIds())
+                .setSupportsSites(report.getSupportsSites())
                 .setVoting(report.getPhase() == Phase.CURRENT && voters.contains(entry.member()))
                 .build());
       }
     }
     if (localMember != null) {
       reports.put(
-          localMember.address(), reportSupplier.get().toBuilder().setReusesNodeIds(true).build());
+          localMember.address(),
+          reportSupplier.get().toBuilder().setReusesNodeIds(true).setSupportsSites(true).build());
     }
     reports.keySet().retainAll(getManagerAddresses());
     return reports;
@@ -637,6 +639,7 @@ final class GroupParticipant implements RaftReplica.Listener {
             .putAllSettings(reportSupplier.get().getSettingsMap())
             .setVersion(reportSupplier.get().getVersion())
             .setReusesNodeIds(true)
+            .setSupportsSites(true)
             .setFenceTerm(recovery == null ? 0 : recovery.getFenceTerm())
             .addAllLostMembers(recovery == null ? List.of() : recovery.getLostMembers());
     if (store != null && !closed) {

@@ -18,8 +18,10 @@ public final class AdminAudit {
           REGISTER_CONSUMER,
           GATEWAY_REPORT,
           START_BACKUP,
+          SITE_EXCHANGE,
           KIND_NOT_SET ->
           false;
+      case SITE -> !request.getSite().hasStatus();
       default -> true;
     };
   }

@@ -8,9 +8,11 @@ import io.tenure.core.manager.proto.Liveness;
 import io.tenure.core.manager.proto.NodeLifecycle;
 import io.tenure.core.manager.proto.NodeProcess;
 import io.tenure.core.manager.proto.NodeRecord;
+import io.tenure.core.manager.proto.PartitionSiteReport;
 import io.tenure.core.manager.proto.RestoreChange;
 import io.tenure.core.manager.proto.RevocationChange;
 import io.tenure.core.manager.proto.Revocations;
+import io.tenure.core.manager.proto.SiteRecord;
 import io.tenure.core.manager.proto.StateSnapshot;
 import io.tenure.core.manager.proto.StoreRecord;
 import io.tenure.protocol.map.ClusterMap;
@@ -19,6 +21,7 @@ import io.tenure.protocol.map.MapUpdate;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.NodeInfo;
 import io.tenure.protocol.map.PartitionConfig;
+import io.tenure.protocol.map.SiteState;
 import io.tenure.runtime.Address;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -49,6 +52,8 @@ public final class ClusterState {
   private ClusterMode mode;
   private Revocations revocations = Revocations.getDefaultInstance();
   private int revocationsHash;
+  private SiteRecord site = SiteRecord.getDefaultInstance();
+  private List<PartitionSiteReport> promotionReports = List.of();
   private ByteString restoreManifestHash = ByteString.EMPTY;
   private final BitSet changedNodeIds = new BitSet();
   private final BitSet changedPartitions = new BitSet();
@@ -64,6 +69,8 @@ public final class ClusterState {
     ClusterState state = new ClusterState(snapshot.getBootstrap());
     state.mode = new ClusterMode(snapshot.getFeatureLevel(), snapshot.getRestoreId());
     state.mode.checkSupported();
+    state.setSite(snapshot.getSite());
+    state.promotionReports = snapshot.getPromotionReportsList();
     state.restoreManifestHash = snapshot.getRestoreManifestHash();
     MapUpdate update = StoredMap.decodeMap(snapshot, state.mode);
     state.consumers.restoreFrom(snapshot);
@@ -82,8 +89,12 @@ public final class ClusterState {
   StateSnapshot toSnapshot() {
     MapUpdate update = map.createUpdate(0);
 
+    StateSnapshot.Builder snapshot = StateSnapshot.newBuilder();
+    if (site.getVersion() > 0) {
+      snapshot.setSite(site).addAllPromotionReports(promotionReports);
+    }
     return consumers
-        .addTo(StateSnapshot.newBuilder())
+        .addTo(snapshot)
         .setBootstrap(settings)
         .setRevocations(revocations)
         .addAllLeaders(leaderHistory.getRecords())
@@ -108,6 +119,28 @@ public final class ClusterState {
 
   public long getVersion() {
     return map.getVersion();
+  }
+
+  public SiteRecord getSite() {
+    return site;
+  }
+
+  void setSite(SiteRecord record) {
+    if (site.getVersion() == 0 && SiteRecords.isStandby(record)) {
+      // The standby of a restored cluster copies a completed restore.
+      mode = new ClusterMode(mode.featureLevel(), 0);
+    }
+    site = record;
+    mode = mode.withSite(SiteRecords.toSiteState(record));
+  }
+
+  /** Returns the reports from which the site was last promoted, if that was by force. */
+  public List<PartitionSiteReport> getPromotionReports() {
+    return promotionReports;
+  }
+
+  void setPromotionReports(List<PartitionSiteReport> reports) {
+    promotionReports = reports;
   }
 
   public ConsumerRegistry getConsumers() {
@@ -452,7 +485,7 @@ public final class ClusterState {
       map.applyUpdate(
           new MapUpdate(
               map.getVersion(),
-              map.getVersion() + 1,
+              Math.max(map.getVersion(), SiteState.getFirstNumber(site.getTerm())) + 1,
               configs.length,
               newNodes,
               partitions.stream().map(this::getConfig).toList(),

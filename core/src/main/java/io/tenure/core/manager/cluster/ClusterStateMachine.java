@@ -70,6 +70,7 @@ public final class ClusterStateMachine {
                 .getConsumers()
                 .registerConsumer(change.getConsumerSlot(), change.getConsumerNameHash());
         case NEW_CONSUMERS_ALLOWED -> state.getConsumers().allowNewConsumers();
+        case SITE -> new SiteRules(state).applyChange(change.getSite());
         case BOOTSTRAP -> {}
         case LOST_HISTORY -> haltOnLostHistory(change.getLostHistory(), state.getVersion());
         case KIND_NOT_SET ->

@@ -3,6 +3,7 @@ package io.tenure.core.manager.cluster;
 import io.tenure.protocol.map.IndexWindow;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.PartitionConfig;
+import io.tenure.protocol.map.SiteState;
 import io.tenure.runtime.Invariants;
 import java.util.BitSet;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.List;
 /** Builds the configuration of a partition's next epoch, and checks its structure. */
 final class ConfigBuilder {
   private final PartitionConfig base;
+  private long epoch;
   private long primaryEpoch;
   private Member primary;
   private List<Member> inSync;
@@ -23,6 +25,7 @@ final class ConfigBuilder {
 
   ConfigBuilder(PartitionConfig base) {
     this.base = base;
+    epoch = base.epoch() + 1;
     primaryEpoch = base.primaryEpoch();
     primary = base.primary();
     inSync = base.inSync();
@@ -52,9 +55,15 @@ final class ConfigBuilder {
         && inSync.contains(primary);
   }
 
+  /** Raises the epoch to those of {@code term} (S1). It precedes {@link #promoteMember}. */
+  ConfigBuilder startTerm(long term) {
+    epoch = Math.max(epoch, SiteState.getFirstNumber(term) + 1);
+    return this;
+  }
+
   ConfigBuilder promoteMember(Member member) {
     primary = member;
-    primaryEpoch = base.epoch() + 1;
+    primaryEpoch = epoch;
     handoverTarget = PartitionConfig.NO_NODE;
     handedOver = false;
     return this;
@@ -86,8 +95,13 @@ final class ConfigBuilder {
   }
 
   ConfigBuilder startGeneration(long generationIndex, boolean holdersStopped) {
+    return setGeneration(generationIndex, holdersStopped, /* forciblyRecovered= */ true);
+  }
+
+  ConfigBuilder setGeneration(
+      long generationIndex, boolean holdersStopped, boolean forciblyRecovered) {
     this.generationIndex = generationIndex;
-    forciblyRecovered = true;
+    this.forciblyRecovered = forciblyRecovered;
     this.holdersStopped = holdersStopped;
     return this;
   }
@@ -107,7 +121,7 @@ final class ConfigBuilder {
             && inSync.stream().anyMatch(member -> member.nodeId() == handoverTarget);
     return new PartitionConfig(
         base.partition(),
-        base.epoch() + 1,
+        epoch,
         primaryEpoch,
         primary,
         inSync,

@@ -7,6 +7,7 @@ import io.tenure.core.manager.proto.PrimaryProposal;
 import io.tenure.protocol.map.IndexWindow;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.PartitionConfig;
+import io.tenure.protocol.map.SiteState;
 import java.util.List;
 
 /** The rules for primaries' proposals and for the leader's assignments (R2, R3). */
@@ -27,13 +28,13 @@ final class ConfigRules {
     Member primary = ManagerMessages.toMember(proposal.getPrimary());
     List<Member> inSync = proposal.getInSyncList().stream().map(ManagerMessages::toMember).toList();
     long limitIndex = Math.min(proposal.getLimitIndex(), ClusterSettings.MAX_BASE_INDEX);
-    IndexWindow window = config.window().raiseLimit(limitIndex);
+    IndexWindow window = new SiteRules(state).boundWindow(config.window().raiseLimit(limitIndex));
     ConfigBuilder builder = new ConfigBuilder(config).setWindow(window);
     if (!isAcceptable(config, primary, inSync)) {
       // The proposal stays pending at the primary until it sees a higher epoch (R1).
       state.putConfig(builder.build());
     } else if (primary.equals(proposer)) {
-      if (proposal.getEpochStartSynced()) {
+      if (proposal.getEpochStartSynced() && !SiteRecords.isStandby(state.getSite())) {
         builder.setWindow(window.mergeOldRecoveries());
       }
       state.putConfig(builder.setInSync(inSync).build());
@@ -55,22 +56,24 @@ final class ConfigRules {
     if (assignment.getBaseEpoch() == 0 && state.findConfig(assignment.getPartition()) == null) {
       List<Member> members = nodeIds.stream().map(state::getMember).toList();
       Bootstrap settings = state.getSettings();
+      long epoch = SiteState.getFirstNumber(state.getSite().getTerm()) + 1;
       PartitionConfig first =
           new PartitionConfig(
               assignment.getPartition(),
-              1,
-              1,
+              epoch,
+              epoch,
               members.getFirst(),
               members,
               nodeIds,
               PartitionConfig.NO_NODE,
-              false,
+              /* handedOver= */ epoch > 1,
               settings.getBaseIndex(),
               settings.getHoldersStopped());
-      state.putConfig(
+      IndexWindow window =
           settings.getFollowsClockIndex()
-              ? first.withRecoveryState(false, IndexWindow.createSmall(first.generationIndex()))
-              : first);
+              ? IndexWindow.createSmall(first.generationIndex())
+              : first.window();
+      state.putConfig(first.withRecoveryState(false, new SiteRules(state).boundWindow(window)));
       return;
     }
     PartitionConfig config =

@@ -22,6 +22,7 @@ public final class ConsumerRegistry {
   private final ClusterState state;
   private final Map<Integer, Map<Long, Long>> generationsBySlotAndName = new TreeMap<>();
   private int nameCount;
+  private long changeCount;
   private boolean newConsumersAllowed;
 
   ConsumerRegistry(ClusterState state) {
@@ -34,6 +35,7 @@ public final class ConsumerRegistry {
   }
 
   private void addGeneration(int slot, long nameHash, long generationIndex) {
+    changeCount++;
     if (getGenerations(slot).putIfAbsent(nameHash, generationIndex) == null
         && nameHash != ANY_NAME) {
       nameCount++;
@@ -46,6 +48,12 @@ public final class ConsumerRegistry {
 
   void allowNewConsumers() {
     newConsumersAllowed = true;
+    changeCount++;
+  }
+
+  /** Returns a number that rises at least with every change. */
+  public long getChangeCount() {
+    return changeCount;
   }
 
   /** Returns the events that may have lost a registered consumer. */
@@ -77,8 +85,11 @@ public final class ConsumerRegistry {
     return state.getSettings().getAwaitsRestore() ? baseIndex : 0;
   }
 
+  /** A forced promotion can lose a consumer as a forced recovery can. */
   private long getGenerationIndex(int slot) {
-    return state.getConfig(slot * state.getPartitionCount() / Slots.SLOT_COUNT).generationIndex();
+    return Math.max(
+        state.getSite().getForcedPromotionIndex(),
+        state.getConfig(slot * state.getPartitionCount() / Slots.SLOT_COUNT).generationIndex());
   }
 
   void restoreFrom(StateSnapshot snapshot) {

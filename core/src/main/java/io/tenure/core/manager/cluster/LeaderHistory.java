@@ -1,6 +1,7 @@
 package io.tenure.core.manager.cluster;
 
 import io.tenure.core.manager.proto.LeaderRecord;
+import io.tenure.protocol.map.SiteState;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -41,7 +42,8 @@ public final class LeaderHistory {
   boolean startsWithoutLeaderIds() {
     return !records.isEmpty()
         && records.size() < MAX_RECORDS
-        && records.getFirst().getFirstMapVersion() > 2;
+        && records.getFirst().getFirstMapVersion() > 2
+        && SiteState.getTermOf(records.getFirst().getFirstMapVersion()) == 0;
   }
 
   public List<LeaderRecord> getRecords() {

@@ -77,6 +77,10 @@ public final class NodeRules {
       return "the cluster's feature level is %d; node '%s' supports up to %d, so upgrade it"
           .formatted(state.getFeatureLevel(), process.getName(), process.getMaxFeatureLevel());
     }
+    if (state.getSite().getVersion() > 0 && !process.getSupportsSites()) {
+      return "the cluster has had a standby; node '%s' runs a build without standby support, so upgrade it"
+          .formatted(process.getName());
+    }
     for (int nodeId = 0; nodeId < state.getNodeCount(); nodeId++) {
       NodeRecord owner = state.getNode(nodeId);
       if (!owner.getProcess().getStoreId().equals(process.getStoreId())) {

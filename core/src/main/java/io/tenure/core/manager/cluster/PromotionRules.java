@@ -104,10 +104,17 @@ public final class PromotionRules {
               .map(member -> member.nodeId() == primary.nodeId() ? primary : member)
               .toList();
       ConfigBuilder builder = new ConfigBuilder(config).setInSync(inSync).promoteMember(primary);
-      if (promotion.getWindowSize() > 0) {
+      // A standby issues no index, and copies again what it has lost.
+      if (promotion.getWindowSize() > 0 && !SiteRecords.isStandby(state.getSite())) {
         RecoveryPoint recovery =
             new RecoveryPoint(config.epoch() + 1, highest.primaryEpoch(), highest.index());
-        builder.setWindow(config.window().advancePast(recovery, promotion.getWindowSize()));
+        IndexWindow window =
+            new SiteRules(state)
+                .boundWindow(config.window().advancePast(recovery, promotion.getWindowSize()));
+        if (window.baseIndex() >= window.limitIndex()) {
+          return;
+        }
+        builder.setWindow(window);
       }
       state.putConfig(builder.build());
       state.recordFailover(config.primary().nodeId(), FailoverRecord.Cause.REPLICAS_RESTARTED);
@@ -136,7 +143,27 @@ public final class PromotionRules {
             .max(Comparator.comparing(state::isUp))
             .map(placeholderNodeId -> List.of(primary, new Member(placeholderNodeId, 0)))
             .orElse(List.of(primary));
-    long baseIndex = Math.max(selectBaseIndex(config, recovery), recovery.getLimitIndex());
+    ConfigBuilder builder = new ConfigBuilder(config).setInSync(inSync).promoteMember(primary);
+    if (SiteRecords.isStandby(state.getSite())) {
+      new SiteRules(state).reopenClosure();
+    } else {
+      IndexWindow window = createGenerationWindow(config, recovery);
+      if (window.baseIndex() >= window.limitIndex()) {
+        return;
+      }
+      builder.startGeneration(window.baseIndex(), recovery.getHoldersStopped()).setWindow(window);
+    }
+    state.putConfig(builder.build());
+    state.recordFailover(config.primary().nodeId(), FailoverRecord.Cause.FORCED_RECOVERY);
+  }
+
+  private IndexWindow createGenerationWindow(PartitionConfig config, ForcedRecovery recovery) {
+    // The usual step would pass the ceiling (S3). With a standby, every primary has obeyed the
+    // limit.
+    long baseIndex =
+        state.getSite().getCeilingIndex() > 0
+            ? Math.max(config.window().limitIndex(), recovery.getHighestIndex())
+            : Math.max(selectBaseIndex(config, recovery), recovery.getLimitIndex());
     IndexWindow window =
         state.getSettings().getFollowsClockIndex()
             ? IndexWindow.createSmall(baseIndex)
@@ -148,14 +175,7 @@ public final class PromotionRules {
               config,
               new RecoveryPoint(config.epoch() + 1, report.getPrimaryEpoch(), report.getIndex()));
     }
-    state.putConfig(
-        new ConfigBuilder(config)
-            .setInSync(inSync)
-            .promoteMember(primary)
-            .startGeneration(baseIndex, recovery.getHoldersStopped())
-            .setWindow(window)
-            .build());
-    state.recordFailover(config.primary().nodeId(), FailoverRecord.Cause.FORCED_RECOVERY);
+    return new SiteRules(state).boundWindow(window);
   }
 
   /**

@@ -62,7 +62,7 @@ final class StoredMap {
     return result;
   }
 
-  private static WindowRecord encodeWindow(IndexWindow window) {
+  static WindowRecord encodeWindow(IndexWindow window) {
     return WindowRecord.newBuilder()
         .setBaseIndex(window.baseIndex())
         .setLimitIndex(window.limitIndex())
@@ -83,7 +83,7 @@ final class StoredMap {
         .toList();
   }
 
-  private static IndexWindow decodeWindow(WindowRecord record) {
+  static IndexWindow decodeWindow(WindowRecord record) {
     return new IndexWindow(
         record.getBaseIndex(),
         record.getLimitIndex(),

@@ -4,6 +4,7 @@ import io.tenure.core.manager.cluster.AdminAudit;
 import io.tenure.core.manager.cluster.ClusterState;
 import io.tenure.core.manager.cluster.ManagerMessages;
 import io.tenure.core.manager.cluster.NodeRules;
+import io.tenure.core.manager.cluster.SiteRecords;
 import io.tenure.core.manager.placement.PlacementPlanner;
 import io.tenure.core.manager.proto.AdminReply;
 import io.tenure.core.manager.proto.AdminRequest;
@@ -18,6 +19,7 @@ import io.tenure.core.manager.proto.NodeLifecycle;
 import io.tenure.core.manager.proto.PositionReport;
 import io.tenure.core.manager.proto.RecoveryCandidates;
 import io.tenure.core.manager.proto.RestoreChange;
+import io.tenure.core.manager.proto.SiteRoleCode;
 import io.tenure.core.manager.proto.StateCheck;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.Slots;
@@ -55,6 +57,8 @@ final class AdminHandler {
   private final StatusCollector statusCollector;
   private final FeatureUpgrade upgrade;
   private final PlacementPlanner planner;
+  private final SiteController site;
+  private final SiteCommands siteCommands;
 
   AdminHandler(
       EventLoop loop,
@@ -64,7 +68,10 @@ final class AdminHandler {
       PartitionRecovery recovery,
       StatusCollector statusCollector,
       FeatureUpgrade upgrade,
-      PlacementPlanner planner) {
+      PlacementPlanner planner,
+      SiteController site) {
+    this.site = site;
+    this.siteCommands = new SiteCommands(state, site);
     this.planner = planner;
     this.loop = loop;
     this.state = state;
@@ -134,7 +141,9 @@ final class AdminHandler {
                 ? AdminReply.getDefaultInstance()
                 : AdminReply.newBuilder().setRevocations(state.getRevocations()).build());
       }
-      case SITE, SITE_EXCHANGE, START_BACKUP, DECLARE_HISTORY_LOST, KIND_NOT_SET ->
+      case SITE -> siteCommands.handleRequest(request.getSite(), callback);
+      case SITE_EXCHANGE -> site.handleExchange(request.getSiteExchange(), callback);
+      case START_BACKUP, DECLARE_HISTORY_LOST, KIND_NOT_SET ->
           replyError(callback, ErrorCode.INVALID_ARGUMENT, "admin request has an unknown kind");
     }
   }
@@ -265,6 +274,8 @@ final class AdminHandler {
           "slot is %d; the limit is 0 to %d".formatted(slot, Slots.SLOT_COUNT - 1));
     } else if (!state.isPlaced()) {
       replyError(callback, ErrorCode.UNAVAILABLE, "the cluster has no partitions yet");
+    } else if (state.getSite().getRole() != SiteRoleCode.SITE_ACTIVE) {
+      replyError(callback, ErrorCode.UNAVAILABLE, "the site is not active");
     } else {
       submitChange(
           Change.newBuilder().setConsumerSlot(slot).setConsumerNameHash(nameHash),
@@ -337,7 +348,13 @@ final class AdminHandler {
                 (nodeId, partitions) ->
                     recovery.requestPositions(nodeId, partitions, /* checkState= */ true));
     request.run();
-    loop.schedule(REPORT_WAIT_NANOS / 2, request);
+    loop.schedule(
+        REPORT_WAIT_NANOS / 2,
+        () -> {
+          request.run();
+          // The forced recovery that may follow needs the standby's answer (S8).
+          var _ = site.checkNotPromoted(loop.getNanos());
+        });
     loop.schedule(REPORT_WAIT_NANOS, onWaited);
   }
 
@@ -404,8 +421,18 @@ final class AdminHandler {
       return;
     }
     long baseIndex = state.getConfig(partition).generationIndex();
+    long primaryEpoch = state.getConfig(partition).primaryEpoch();
     Member member = ManagerMessages.toMember(request.getMember());
     PositionReport report = recovery.findReport(state.getConfig(partition), member.nodeId());
+    if (!recovery.isAllowedByStandby(partition)
+        || (report == null && SiteRecords.isAttached(state.getSite()))) {
+      replyError(
+          callback,
+          ErrorCode.UNAVAILABLE,
+          "the standby has not confirmed yet that it was not promoted; repeat the command, or see"
+              + " `tenure site status`");
+      return;
+    }
     submitChange(
         Change.newBuilder()
             .setForcedRecovery(
@@ -415,7 +442,9 @@ final class AdminHandler {
                     .setLimitIndex(state.getConfig(partition).window().limitIndex())
                     .setPrimaryDamaged(recovery.isLastMemberDamaged(state.getConfig(partition)))),
         () ->
-            state.getConfig(partition).generationIndex() > baseIndex
+            (SiteRecords.isStandby(state.getSite())
+                    ? state.getConfig(partition).primaryEpoch() > primaryEpoch
+                    : state.getConfig(partition).generationIndex() > baseIndex)
                 && state.getConfig(partition).primary().equals(member),
         callback);
   }

@@ -26,6 +26,7 @@ import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.Connection;
 import io.tenure.runtime.EventLoop;
 import io.tenure.runtime.MalformedDataException;
+import io.tenure.runtime.Network;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -62,6 +63,7 @@ public final class Leader {
   private final PlacementPlanner planner;
   private final StatusCollector statusCollector;
   private final FeatureUpgrade upgrade;
+  private final SiteController site;
   private final AdminHandler adminHandler;
 
   /** For each partition, the base epoch of its uncommitted proposal, or 0. */
@@ -77,7 +79,12 @@ public final class Leader {
   private boolean planPending;
   private boolean stopped;
 
-  public Leader(EventLoop loop, Consensus consensus, ManagerSettings settings, ClusterState state) {
+  public Leader(
+      EventLoop loop,
+      Network network,
+      Consensus consensus,
+      ManagerSettings settings,
+      ClusterState state) {
     this.loop = loop;
     this.state = state;
     links = new NodeLinks(state, loop.getNanos());
@@ -89,8 +96,17 @@ public final class Leader {
     registrar = new Registrar(consensus, state, links, publisher, queue);
     detector = new FailureDetector(state, links, history, queue);
     health = new HealthController(state, links, history, queue);
+    site =
+        new SiteController(
+            loop,
+            network,
+            consensus,
+            state,
+            queue,
+            new SiteSurvey(consensus, settings, state, links));
     recovery =
-        new PartitionRecovery(state, settings, links, health, publisher, queue, loop.getNanos());
+        new PartitionRecovery(
+            state, settings, links, health, publisher, queue, site, loop.getNanos());
     stalls = new StallRecovery(state, links, history, health, queue);
     planner =
         new PlacementPlanner(
@@ -102,16 +118,19 @@ public final class Leader {
             new ReplicaReports(links::getHistoryStateForPlacement, stalls::needsSpare),
             loop.getRandom());
     pendingProposalEpochs = new long[state.getPartitionCount()];
-    statusCollector = new StatusCollector(loop, consensus, settings, state, links, planner, health);
+    statusCollector =
+        new StatusCollector(loop, consensus, settings, state, links, planner, health, site);
     upgrade = new FeatureUpgrade(consensus, state, queue);
     adminHandler =
-        new AdminHandler(loop, state, links, queue, recovery, statusCollector, upgrade, planner);
+        new AdminHandler(
+            loop, state, links, queue, recovery, statusCollector, upgrade, planner, site);
     loop.schedule(TICK_INTERVAL_NANOS, this::runTick);
   }
 
   public void stop() {
     stopped = true;
     queue.stop();
+    site.stop();
   }
 
   public void handleFrame(NodeSession session, int type, ByteReader body) {
@@ -195,7 +214,7 @@ public final class Leader {
     } else if (member != null && message.hasHeartbeat()) {
       handleHeartbeat(session, member, message.getHeartbeat());
     } else if (member != null && message.hasPositionReports()) {
-      recovery.handleReports(session, message.getPositionReports());
+      recovery.handleReports(session, message.getPositionReports(), loop.getNanos());
     } else {
       throw new MalformedDataException(
           "message %s is not valid from a node in this state".formatted(message.getKindCase()));
@@ -224,6 +243,10 @@ public final class Leader {
       session.replicas = heartbeat.getReplicas();
       planner.recordRefusals(
           member.nodeId(), session.replicas.getRefusedPartitionsList(), loop.getNanos());
+    }
+    if (heartbeat.hasSite()) {
+      session.site = heartbeat.getSite();
+      site.onSiteReport();
     }
     if (heartbeat.hasSpace()) {
       planner.recordSpace(member, heartbeat.getSpace());
@@ -292,6 +315,7 @@ public final class Leader {
     submitPlan();
     revocations.submitChange();
     upgrade.raiseToPreviousLevel();
+    site.evaluateSite();
     if (counters.needsEntry(loop.getNanos())) {
       queue.submitChanges(List.of(), _ -> {});
     }

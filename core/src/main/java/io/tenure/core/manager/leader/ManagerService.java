@@ -197,7 +197,7 @@ public final class ManagerService implements ConsensusStateMachine, Acceptor.Ser
   private void startLeaderIfReady() {
     ClusterState state = stateMachine.findState();
     if (leading && state != null) {
-      leader = new Leader(loop, consensus, settings, state);
+      leader = new Leader(loop, network, consensus, settings, state);
       sessions.forEach(this::sendLeadership);
     }
   }

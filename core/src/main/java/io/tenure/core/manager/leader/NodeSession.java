@@ -9,6 +9,7 @@ import io.tenure.core.manager.proto.MemberId;
 import io.tenure.core.manager.proto.ReplicaReport;
 import io.tenure.core.manager.proto.Revocations;
 import io.tenure.core.manager.proto.ServerReport;
+import io.tenure.core.manager.proto.SiteReport;
 import io.tenure.protocol.map.Member;
 import io.tenure.runtime.Connection;
 import java.util.List;
@@ -34,6 +35,7 @@ public final class NodeSession {
   long sentMapLeaderId;
   ServerReport report = ServerReport.getDefaultInstance();
   ReplicaReport replicas = ReplicaReport.getDefaultInstance();
+  SiteReport site = SiteReport.getDefaultInstance();
   @Nullable Revocations sentRevocations;
 
   /** The hash of what the node's access file revokes, once it has reported. */

@@ -58,6 +58,10 @@ final class PartitionRecovery {
    */
   private final long[] changeNanos;
 
+  /** When the last new report of each partition arrived (S8). */
+  private final long[] reportNanos;
+
+  private final SiteController site;
   private final long startNanos;
   private long manyUnlinkedNanos;
 
@@ -68,7 +72,10 @@ final class PartitionRecovery {
       HealthController health,
       MapPublisher publisher,
       ChangeQueue queue,
+      SiteController site,
       long nowNanos) {
+    this.site = site;
+    this.reportNanos = new long[state.getPartitionCount()];
     this.state = state;
     this.links = links;
     this.health = health;
@@ -142,7 +149,7 @@ final class PartitionRecovery {
     }
   }
 
-  void handleReports(NodeSession session, PositionReports reports) {
+  void handleReports(NodeSession session, PositionReports reports, long nowNanos) {
     session.unansweredPositionRequests--;
     for (PositionReport report : reports.getReportsList()) {
       Member sender = ManagerMessages.toMember(report.getSender());
@@ -151,9 +158,13 @@ final class PartitionRecovery {
           && sender.equals(session.member)
           && config.assigned().contains(sender.nodeId())
           && PromotionRules.isCurrentReport(state, config, report)) {
-        reportsByPartitionAndNode
-            .computeIfAbsent(report.getPartition(), _ -> new HashMap<>())
-            .put(sender.nodeId(), report);
+        PositionReport previous =
+            reportsByPartitionAndNode
+                .computeIfAbsent(report.getPartition(), _ -> new HashMap<>())
+                .put(sender.nodeId(), report);
+        if (previous == null || !previous.getSender().equals(report.getSender())) {
+          reportNanos[report.getPartition()] = nowNanos;
+        }
       }
     }
   }
@@ -163,6 +174,14 @@ final class PartitionRecovery {
     PositionReport report =
         reportsByPartitionAndNode.getOrDefault(config.partition(), Map.of()).get(nodeId);
     return report != null && PromotionRules.isCurrentReport(state, config, report) ? report : null;
+  }
+
+  /**
+   * Returns whether S8 allows a promotion from the partition's reports, and asks the standby if
+   * not.
+   */
+  boolean isAllowedByStandby(int partition) {
+    return site.checkNotPromoted(reportNanos[partition]);
   }
 
   boolean hasReachableMember(PartitionConfig config) {
@@ -224,7 +243,8 @@ final class PartitionRecovery {
     }
     if (!ReportQuorum.allowsPromotion(state, config, reportsByNodeId.keySet())) {
       quorumNanosByPartition.remove(partition);
-    } else if (canCandidatesServe(partition, reportsByNodeId, nowNanos)) {
+    } else if (canCandidatesServe(partition, reportsByNodeId, nowNanos)
+        && isAllowedByStandby(partition)) {
       submitChange(
           partition,
           Change.newBuilder()

@@ -30,6 +30,7 @@ final class StatusCollector {
   private final NodeLinks links;
   private final PlacementPlanner planner;
   private final HealthController health;
+  private final SiteController site;
   private final MoveTimer moves;
   private final GatewayTable gateways = new GatewayTable();
   private final NavigableMap<Long, Long> failoverNanosByVersion = new TreeMap<>();
@@ -41,7 +42,9 @@ final class StatusCollector {
       ClusterState state,
       NodeLinks links,
       PlacementPlanner planner,
-      HealthController health) {
+      HealthController health,
+      SiteController site) {
+    this.site = site;
     this.health = health;
     this.loop = loop;
     this.consensus = consensus;
@@ -94,6 +97,9 @@ final class StatusCollector {
     }
     for (int partition = 0; partition < state.getPartitionCount(); partition++) {
       status.addRequestRates((float) planner.getRequestRate(partition));
+    }
+    if (state.getSite().getVersion() > 0) {
+      status.setSite(site.createStatus(/* listsPartitions= */ false));
     }
     ManagerMessages.addLosses(state, status);
     for (FailoverRecord record : state.getFailovers()) {

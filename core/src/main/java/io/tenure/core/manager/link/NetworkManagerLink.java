@@ -158,6 +158,7 @@ public final class NetworkManagerLink implements ManagerLink {
             .setStoreId(descriptor.storeId().toString())
             .setProcessId(processId.toString())
             .setMaxFeatureLevel(ClusterMode.MAX_FEATURE_LEVEL)
+            .setSupportsSites(true)
             .build();
     this.connector = new LeaderConnector(context, managerAddresses, new LeaderListener());
     this.adminForwarder = new AdminForwarder(loop);
