@@ -63,6 +63,12 @@ public final class FrameTypes {
   public static final int GRANT_QUERY = 84;
   public static final int GRANT_ANSWER = 85;
 
+  // A standby's node, and a node of either site.
+  public static final int COPY_REQUEST = 86;
+  public static final int COPY_BATCH = 87;
+  public static final int COPY_PROGRESS = 88;
+  public static final int COMPRESSED = 89;
+
   // Manager and manager, and operator and manager.
   public static final int MANAGER_ENVELOPE = 90;
   public static final int GROUP_REQUEST = 91;

@@ -106,7 +106,7 @@ final class FloorController {
 
   /** Runs a few times per second. */
   void reviewFloor(long nowNanos) {
-    if (!primary.isServing() || primary.isStalled()) {
+    if (!isActing() || primary.isStalled()) {
       close();
       return;
     }
@@ -117,10 +117,17 @@ final class FloorController {
       answerRequests(activePoll);
     }
     if (activePoll == null
-        && (nextPoll.hasRequests() || (nowNanos >= nextPollNanos && history.mayRaiseFloor()))) {
+        && (nextPoll.hasRequests()
+            || (nowNanos >= nextPollNanos && primary.isServing() && history.mayRaiseFloor()))) {
       nextPollNanos = nowNanos + service.getPollIntervalNanos();
       startPoll();
     }
+  }
+
+  /** A standby's primary confirms deletions, but only copies the floor (S1). */
+  private boolean isActing() {
+    return primary.isServing()
+        || (service.getMap().getMode().site().isStandby() && primary.isEstablished());
   }
 
   private void startPoll() {
@@ -165,7 +172,7 @@ final class FloorController {
         .filter(report -> !config.assigned().contains(report.sender().nodeId()))
         .forEach(requesters::add);
     boolean valid =
-        primary.isServing()
+        isActing()
             && primary.getMembership().getConfig().epoch() == config.epoch()
             && members.size() == config.inSync().size()
             && members.stream().allMatch(member -> member.epoch() == config.epoch());
@@ -181,7 +188,9 @@ final class FloorController {
       floorIndex = Math.max(floorIndex, firstIndex);
       currentIndex = firstIndex > 0 ? 0 : currentIndex;
     }
-    if (declared && rules.computeFloorAfterLoss() > Math.max(floorIndex, currentIndex)) {
+    if (declared
+        && primary.isServing()
+        && rules.computeFloorAfterLoss() > Math.max(floorIndex, currentIndex)) {
       floorIndex = rules.computeFloorAfterLoss();
       service.getCounters().increment(Counters.Event.HISTORY_LOSSES_DECLARED);
       LOGGER.warn(
@@ -190,7 +199,7 @@ final class FloorController {
           currentIndex,
           floorIndex - 1);
     }
-    if (floorIndex <= currentIndex) {
+    if (floorIndex <= currentIndex || !primary.isServing()) {
       return false;
     }
     if (primary.getLastIndex() != lastFloorRecordIndex) {

@@ -117,6 +117,11 @@ public final class ReplicaLog {
     return getPosition(lastIndex);
   }
 
+  /** Returns the id of the last record if that is a seal (S4), or 0. */
+  public long findSealId() {
+    return lastIndex == tailBaseIndex ? state.getSealId() : getRecord(lastIndex).findSealId();
+  }
+
   public LogPosition getCommitPosition() {
     return getPosition(commitIndex);
   }

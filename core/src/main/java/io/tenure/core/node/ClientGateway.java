@@ -213,6 +213,9 @@ final class ClientGateway implements Acceptor.Service {
     mapRequests.answerRequests();
     update.configs().forEach(config -> routeWatches.handleConfigChange(config.partition()));
     update.configs().forEach(config -> parkedCalls.resumeCalls(config.partition()));
+    if (map.getMode().site().isPassive()) {
+      parkedCalls.refuseExpiredCalls(Long.MAX_VALUE);
+    }
   }
 
   void handleTick(long nowNanos) {
@@ -246,6 +249,10 @@ final class ClientGateway implements Acceptor.Service {
       }
       return true;
     }
+    if (map.getMode().site().isPassive()) {
+      refuseCall(call);
+      return true;
+    }
     PartitionConfig config = map.findConfig(request.partition());
     if (config == null
         || request.primaryEpoch() > config.primaryEpoch()
@@ -266,6 +273,11 @@ final class ClientGateway implements Acceptor.Service {
             ? new Result.Redirect(config, map.getVersion(), /* outcomeUnknown= */ true)
             : new Result.Failure(
                 ErrorCode.UNAVAILABLE,
-                "partition " + partition + " is waiting for its replicas or for a new primary"));
+                map.getMode().site().isPassive()
+                    ? "this site is not the active one, whose nodes include "
+                        + map.getMode().site().peerEndpoints()
+                    : "partition "
+                        + partition
+                        + " is waiting for its replicas or for a new primary"));
   }
 }

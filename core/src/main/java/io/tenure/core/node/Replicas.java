@@ -22,6 +22,7 @@ import io.tenure.core.replication.Primary;
 import io.tenure.core.replication.ProgressListener;
 import io.tenure.core.replication.Replica;
 import io.tenure.core.replication.Secondary;
+import io.tenure.core.standby.SiteService;
 import io.tenure.core.state.ClientCall;
 import io.tenure.core.state.PartitionState;
 import io.tenure.core.state.StateService;
@@ -86,6 +87,7 @@ public final class Replicas implements CommittedLogs {
   private final HealthMonitor health;
   private final StallDetector stalls;
   private final Primaries primaries;
+  private final SiteService site;
   private final @Nullable Replica[] replicasByPartition;
   private final List<Replica> replicas = new ArrayList<>();
   private final SlicedScan<Replica> review = new SlicedScan<>(replicas, this::reviewReplica);
@@ -131,6 +133,8 @@ public final class Replicas implements CommittedLogs {
     this.stalls = new StallDetector(runningClock, logs, peers);
     this.primaries =
         new Primaries(node, logs, peers, runningClock, rebuildLimiter, health::createAdvisor);
+    this.site =
+        new SiteService(node, self, map, manager, logs.getStore(), transfers, this::findReplica);
   }
 
   /** Acts on the map, and then starts to accept peers (R4). */
@@ -139,6 +143,7 @@ public final class Replicas implements CommittedLogs {
     handleMapUpdate(map.createUpdate(0));
     acceptor.addService(Role.REPLICATION, peers::acceptConnection);
     acceptor.addService(Role.TRANSFER, (connection, _) -> transfers.acceptConnection(connection));
+    acceptor.addService(Role.STANDBY, (connection, _) -> site.acceptConnection(connection));
   }
 
   public void handleMapUpdate(MapUpdate update) {
@@ -167,6 +172,9 @@ public final class Replicas implements CommittedLogs {
       peers.retainLinks(peerIds);
       requestPromptScans();
     }
+    if (site.handleMapUpdate(update)) {
+      requestPromptScans();
+    }
     deferStartCheck();
   }
 
@@ -182,6 +190,7 @@ public final class Replicas implements CommittedLogs {
       getReplica(partition).getTransfer().restoreHistory();
     }
     primaries.handleTick(nowNanos);
+    site.handleTick(nowNanos);
     continueReview(nowNanos);
     peers.resumeThrottledSecondaries();
     health.handleTick(nowNanos, map.getNode(self.nodeId()).suppressed());
@@ -217,7 +226,8 @@ public final class Replicas implements CommittedLogs {
     if (map.findConfig(0) != null
         && listAssignedConfigs().stream()
             .filter(config -> config.primary().equals(self))
-            .allMatch(config -> findServingPrimary(config.partition()) != null)) {
+            .allMatch(
+                config -> site.isPassive() || findServingPrimary(config.partition()) != null)) {
       starting = false;
       startReview();
       reviewSlice(Integer.MAX_VALUE);
@@ -452,6 +462,7 @@ public final class Replicas implements CommittedLogs {
   public boolean isCurrent(int partition) {
     Replica replica = replicasByPartition[partition];
     if (replica == null
+        || site.isPassive()
         || replica.getTransfer().isReplacing()
         || stalls.isLogReadStalled()
         || mayHaveMissedPromotion(partition)) {
@@ -591,11 +602,18 @@ public final class Replicas implements CommittedLogs {
     @Override
     public void onCommitted(int partition, LogRecord record) {
       listener.onCommitted(partition, record);
+      site.handleCommit(partition, record);
+    }
+
+    @Override
+    public void onCopyReplicated(int partition) {
+      site.handleReplication(partition);
     }
 
     @Override
     public void onLogReset(int partition) {
       listener.onLogReset(partition);
+      site.handleLogReset(partition);
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.tenure.core.NodeContext;
 import io.tenure.core.history.ReplicaHistory;
 import io.tenure.core.replication.HistoryState;
 import io.tenure.core.replication.Replica;
+import io.tenure.core.replication.ReplicaTransfer;
 import io.tenure.core.replication.Secondary;
 import io.tenure.core.store.HistoryBounds;
 import io.tenure.core.store.LogStore;
@@ -224,6 +225,9 @@ final class FloorCopier implements HistoryCopier {
     history.listUnassignedSources().stream()
         .filter(member -> !config.assigned().contains(member.nodeId()))
         .forEach(sources::add);
+    if (map.getMode().site().isStandby() && config.primary().equals(self)) {
+      sources.add(new Member(ReplicaTransfer.ACTIVE_SITE_NODE_ID, 1));
+    }
     return sources;
   }
 

@@ -52,6 +52,11 @@ final class LostRecords {
     stateLost = true;
   }
 
+  void invalidateHistory() {
+    lastKeptIndex = 0;
+    stateLost = true;
+  }
+
   long getCheckedPrimaryEpoch() {
     return checkedPrimaryEpoch;
   }
@@ -79,6 +84,14 @@ final class LostRecords {
     long maxKeptIndex = stateLost ? lastKeptIndex : Long.MAX_VALUE;
     lastKeptIndex = 0;
     stateLost |= mayHaveLost(points, log.getCommitPosition());
+    if (log.findSealId() == 0) {
+      raiseAlarm(points);
+    }
+    saveChunk(points, log.getLastIndex(), maxKeptIndex, onSaved);
+    return true;
+  }
+
+  private void raiseAlarm(List<RecoveryPoint> points) {
     counters.increment(Counters.Event.LOST_RECORD_ALARMS);
     LOGGER.error(
         "Partition {} was recovered without this replica's records up to {}, {}. They are saved in"
@@ -89,8 +102,6 @@ final class LostRecords {
         stateLost ? "some of which were acknowledged" : "which may have been acknowledged",
         log.getPartition(),
         points);
-    saveChunk(points, log.getLastIndex(), maxKeptIndex, onSaved);
-    return true;
   }
 
   private static boolean mayHaveLost(List<RecoveryPoint> points, LogPosition position) {
@@ -113,6 +124,15 @@ final class LostRecords {
           if (lost.isEmpty() && toIndex < log.getLastIndex()) {
             onSaved.run();
             return;
+          }
+          if (toIndex == log.getLastIndex() && log.findSealId() != 0) {
+            // Every partition of a site that was replaced has lost its seal, but no change with it.
+            if (lost.size() < records.size()
+                && lost.stream().noneMatch(record -> record.getKind() == LogRecord.Kind.EFFECTS)) {
+              onSaved.run();
+              return;
+            }
+            raiseAlarm(points);
           }
           // Without a retained record, an empty file still raises the alarm.
           LogPosition position =

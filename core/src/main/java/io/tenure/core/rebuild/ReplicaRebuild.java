@@ -305,6 +305,11 @@ final class ReplicaRebuild implements ReplicaTransfer {
   }
 
   @Override
+  public void invalidateHistory() {
+    lostRecords.invalidateHistory();
+  }
+
+  @Override
   public void confirmDiscard(Member learner, Runnable action) {
     if (findLevel2Search() != null) {
       action.run();

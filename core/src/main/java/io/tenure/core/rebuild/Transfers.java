@@ -29,6 +29,12 @@ import org.jspecify.annotations.Nullable;
 public final class Transfers {
   private static final long DISCARD_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
+  /** Connects a standby's download to the partition's primary at the active site. */
+  public interface SiteConnector {
+    /** Returns null if that primary is unknown. */
+    @Nullable Connection connectToPrimary(int partition, ConnectionHandler handler);
+  }
+
   private final NodeContext node;
   private final Member self;
   private final ClusterMap map;
@@ -41,6 +47,7 @@ public final class Transfers {
   private final DownloadScheduler downloads = new DownloadScheduler();
   private final UploadQueue<UploadSession> uploads = new UploadQueue<>();
   private long nextDiscardNanos = Long.MIN_VALUE;
+  private SiteConnector activeSite = (_, _) -> null;
 
   public Transfers(
       NodeContext node,
@@ -69,6 +76,10 @@ public final class Transfers {
   public ReplicaTransfer createTransfer(Replica replica) {
     return new ReplicaRebuild(
         node, self, map, logs.getStore(), this, replica, history.addReplica(replica));
+  }
+
+  public void setActiveSite(SiteConnector connector) {
+    activeSite = connector;
   }
 
   public HistoryService getHistory() {
@@ -161,6 +172,9 @@ public final class Transfers {
 
   /** Returns null if the map does not list the source yet. */
   @Nullable Connection connectToSource(int nodeId, Download download) {
+    if (nodeId == ReplicaTransfer.ACTIVE_SITE_NODE_ID) {
+      return activeSite.connectToPrimary(download.createRequest().partition(), download);
+    }
     NodeInfo source = map.findNode(nodeId);
     return source == null ? null : node.connectToNode(source, Role.TRANSFER, self, download);
   }

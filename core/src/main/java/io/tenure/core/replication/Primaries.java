@@ -85,9 +85,11 @@ public final class Primaries {
       node.counters().increment(Counters.Event.OVERLOAD_REFUSALS);
       return ErrorCode.OVERLOADED;
     }
-    return primary.getMembership().lacksDiskSpace(logs.getStore().isNearlyFull())
-        ? ErrorCode.DISK_FULL
-        : null;
+    return lacksDiskSpace(primary) ? ErrorCode.DISK_FULL : null;
+  }
+
+  boolean lacksDiskSpace(Primary primary) {
+    return primary.getMembership().lacksDiskSpace(logs.getStore().isNearlyFull());
   }
 
   /** Has {@code primary} send its records at the end of this iteration of the event loop. */

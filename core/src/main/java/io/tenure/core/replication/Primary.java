@@ -15,6 +15,7 @@ import io.tenure.protocol.log.LogRecord;
 import io.tenure.protocol.log.RecordMetadata;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.PartitionConfig;
+import io.tenure.protocol.map.SiteState;
 import io.tenure.protocol.request.ClockRange;
 import io.tenure.runtime.ByteWriter;
 import java.util.ArrayList;
@@ -53,6 +54,7 @@ public final class Primary implements PrimaryLog {
   private final ReplyQueue replies;
   private final TtlConfirmations ttlConfirmations = new TtlConfirmations(this);
   private final Scrub scrub;
+  private final SiteRecordWriter siteRecords;
   private final CommitWindow.PartitionShare windowShare;
   private final LagTimer commitTimer = new LagTimer();
   private final ProgressTimer commitProgressTimer = new ProgressTimer();
@@ -78,6 +80,15 @@ public final class Primary implements PrimaryLog {
   private boolean sendDeferred;
   private boolean agesStartRequested;
 
+  /**
+   * Whether this primary has no epoch-start record, because its log is a standby's or is sealed
+   * (S1, S4). The last record that it found, or its last snapshot, stands for that record.
+   */
+  private boolean passive;
+
+  /** While passive: the last record that every required member is known to have synced, or -1. */
+  private long replicatedIndex = -1;
+
   Primary(
       NodeContext node,
       Primaries primaries,
@@ -97,6 +108,7 @@ public final class Primary implements PrimaryLog {
             this, config, links, link -> primaries.createStream(this, link), replica.getListener());
     this.replies = new ReplyQueue(node, runningClock, links, log, membership, this::markActive);
     this.scrub = new Scrub(node, membership, replica);
+    this.siteRecords = new SiteRecordWriter(this);
     this.advisor = advisorFactory.apply(this);
   }
 
@@ -158,6 +170,66 @@ public final class Primary implements PrimaryLog {
   /** Returns whether the epoch-start record has committed. */
   boolean isEpochStarted() {
     return log.getCommitIndex() >= epochStartIndex;
+  }
+
+  /** Returns whether every required member has confirmed the log with which the epoch started. */
+  public boolean isEstablished() {
+    return passive ? replicatedIndex >= epochStartIndex : isEpochStarted();
+  }
+
+  /**
+   * Returns the last record that a standby has committed by R1, or -1. The log's commit index is
+   * higher after a snapshot.
+   */
+  public long getReplicatedIndex() {
+    return replicatedIndex;
+  }
+
+  /** Appends a committed record of the active site (S1). Call it only once established. */
+  public void appendCopiedRecord(LogRecord record) {
+    log.appendRecord(record);
+    replicateRecord(record);
+    if (record.getKind() == LogRecord.Kind.SCRUB) {
+      scrub.start(record.getIndex(), node.loop().getNanos());
+    }
+  }
+
+  /** Returns whether a move waits for a scrub record, which a standby cannot append itself. */
+  public boolean isScrubRequested() {
+    return scrub.isRequested();
+  }
+
+  /** Makes a scrub due on behalf of the standby. */
+  public void requestScrub() {
+    scrub.makeDue();
+  }
+
+  /** Returns whether fewer than two members have space beyond their reserves (R16). */
+  public boolean lacksDiskSpace() {
+    return primaries.lacksDiskSpace(this);
+  }
+
+  /**
+   * Continues a standby's log after a snapshot of the active site, which the followers need too.
+   */
+  void handleLogReset() {
+    startPassively();
+    for (FollowerStream stream : membership.getStreams()) {
+      stream.restart();
+    }
+  }
+
+  /** Seals the log, ends a cancelled seal, or records a change of the holdoff (S4, S7). */
+  public void applySiteState() {
+    SiteState site = replica.getSite();
+    if (closed || site.isStandby() || epochStartIndex == Long.MAX_VALUE) {
+      return;
+    }
+    if (!passive) {
+      siteRecords.appendDueRecords(site);
+    } else if (!siteRecords.isSealInForce(site)) {
+      startEpoch();
+    }
   }
 
   public boolean isServing() {
@@ -333,10 +405,14 @@ public final class Primary implements PrimaryLog {
     return appendRecord(new LogRecord(primaries.getRecordWriter().toByteArray()));
   }
 
-  private LogRecord appendRecord(LogRecord record) {
+  LogRecord appendRecord(LogRecord record) {
     log.appendRecord(record);
 
     windowShare.addRecord(record.getSize());
+    return replicateRecord(record);
+  }
+
+  private LogRecord replicateRecord(LogRecord record) {
     primaries.addUncommittedRecord(record.getSize(), membership.hasLearner());
     if (!sendDeferred) {
       sendDeferred = true;
@@ -441,7 +517,9 @@ public final class Primary implements PrimaryLog {
   }
 
   void handleApplied(LogRecord record) {
-    if (record.getIndex() >= epochStartIndex && windowShare.removeRecord(record.getSize())) {
+    if (!passive
+        && record.getIndex() >= epochStartIndex
+        && windowShare.removeRecord(record.getSize())) {
       windowShare.addCommitDelay(1000 * (getTimeMicros() - record.getTimeMicros()));
     }
   }
@@ -462,9 +540,16 @@ public final class Primary implements PrimaryLog {
     syncedIndex = Math.min(syncedIndex, membership.getConfig().window().limitIndex());
     if (syncedIndex >= Math.max(epochStartIndex, getAgesIndex())) {
       commitRecords(syncedIndex);
+      if (passive && syncedIndex > replicatedIndex) {
+        replicatedIndex = syncedIndex;
+        replica.getListener().onCopyReplicated(log.getPartition());
+      }
     }
     replies.releaseReplies();
     ttlConfirmations.startHeldRequests();
+    if (!serving && (passive || log.findSealId() != 0)) {
+      return;
+    }
     if (!serving && !suspended && isEpochStarted()) {
       startAgesIfDue();
     }
@@ -514,7 +599,7 @@ public final class Primary implements PrimaryLog {
     }
   }
 
-  private void stopServing() {
+  void stopServing() {
     if (serving) {
       serving = false;
       replies.clear();
@@ -574,6 +659,7 @@ public final class Primary implements PrimaryLog {
     }
     advisor.reviewMembership();
     membership.extendWindowIfDue();
+    applySiteState();
     if (serving) {
       requestTimeProofs();
     }
@@ -588,7 +674,10 @@ public final class Primary implements PrimaryLog {
   }
 
   private void startEpoch() {
-    if (!closed) {
+    if (replica.getSite().isStandby() || siteRecords.isSealInForce(replica.getSite())) {
+      startPassively();
+    } else if (!closed) {
+      passive = false;
       inheritedPosition = log.getLastPosition();
       epochStartIndex = Math.max(log.getLastIndex(), getBaseIndex()) + 1;
       appendRecord(
@@ -598,6 +687,17 @@ public final class Primary implements PrimaryLog {
               membership.getConfig().primaryEpoch(),
               getTimeMicros(),
               getTransfer().getInitialFloor(membership.getConfig().generationIndex())));
+      applySiteState();
+    }
+  }
+
+  private void startPassively() {
+    if (!closed) {
+      passive = true;
+      epochStartIndex = log.getLastIndex();
+      replicatedIndex = -1;
+      markActive();
+      advanceCommitIndex();
     }
   }
 

@@ -13,6 +13,9 @@ public interface ProgressListener {
   /** Reports that the log was deleted or moved to a snapshot. */
   void onLogReset(int partition);
 
+  /** Reports that {@link Primary#getReplicatedIndex} has risen. */
+  void onCopyReplicated(int partition);
+
   /**
    * Reports that {@code partition} started or stopped serving. {@code unansweredCalls} were
    * evaluated and may still take effect.

@@ -9,10 +9,13 @@ import io.tenure.core.replication.message.Append;
 import io.tenure.core.replication.message.CommitNotice;
 import io.tenure.core.replication.message.DigestReport;
 import io.tenure.core.store.DataDamagedException;
+import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.log.LogRecord;
 import io.tenure.protocol.map.ClusterMap;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.PartitionConfig;
+import io.tenure.protocol.map.RecoveryPoint;
+import io.tenure.protocol.map.SiteState;
 import io.tenure.runtime.MalformedDataException;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -193,7 +196,7 @@ public final class Replica implements ReplicaLog.Listener {
     }
     boolean promoted =
         config.primary().equals(self) && config.primaryEpoch() == highestPrimaryEpoch;
-    if (!promoted) {
+    if (!promoted || getSite().isStandby()) {
       transfer.saveLostRecords(config.window().recoveries());
     }
     if (primary != null) {
@@ -355,6 +358,19 @@ public final class Replica implements ReplicaLog.Listener {
     return map.getMode().hasLevel3();
   }
 
+  SiteState getSite() {
+    return map.getMode().site();
+  }
+
+  /** Returns whether a standby's log cannot continue with the active site's records (S10). */
+  public boolean isCopyDiverged(PartitionConfig config) {
+    LogPosition last = log.getLastPosition();
+    return transfer.hasLostState()
+        || last.index() < config.generationIndex()
+        || RecoveryPoint.mayHaveLost(
+            config.window().recoveries(), last.primaryEpoch(), last.index());
+  }
+
   int getPartitionCount() {
     return map.getPartitionCount();
   }
@@ -362,6 +378,9 @@ public final class Replica implements ReplicaLog.Listener {
   public void reportLogReset() {
     digestIndex = 0;
     listener.onLogReset(partition);
+    if (primary != null) {
+      primary.handleLogReset();
+    }
   }
 
   @Override
@@ -444,14 +463,20 @@ public final class Replica implements ReplicaLog.Listener {
 
   private void becomePrimary(PartitionConfig config) {
     log.raiseTimeToLastRecord(node.loop().getNanos());
-    transfer.handlePromotion(config.primaryEpoch());
+    if (!getSite().isStandby()) {
+      transfer.handlePromotion(config.primaryEpoch());
+    } else if (isCopyDiverged(config)) {
+      // No follower may copy this log. The role begins after the active site's snapshot.
+      return;
+    }
     if (log.getLastIndex() < config.generationIndex()) {
       divergence = null;
       transfer.startGeneration(config);
       return;
     }
     node.counters().increment(Counters.Event.PROMOTIONS);
-    if (config.primaryEpoch() > 1 && !config.handedOver()) {
+    if (config.primaryEpoch() > SiteState.getFirstNumber(getSite().term()) + 1
+        && !config.handedOver()) {
       node.counters().increment(Counters.Event.FAILOVERS);
     }
     if (!hadRole && self.incarnation() > 1) {

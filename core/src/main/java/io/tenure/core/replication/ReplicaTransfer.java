@@ -8,6 +8,9 @@ import java.util.List;
 
 /** Replaces a replica's data as a whole, and copies its history. */
 public interface ReplicaTransfer {
+  /** As the source of a standby's download, the partition's primary at the active site. */
+  int ACTIVE_SITE_NODE_ID = 1 << 30;
+
   /**
    * Returns whether log and state are being replaced, or saved before that. Meanwhile the replica
    * accepts no records, makes no report and takes no promotion.
@@ -70,6 +73,9 @@ public interface ReplicaTransfer {
 
   /** Makes the next snapshot replace the state even if the log reaches it, and keep the history. */
   void invalidateState();
+
+  /** Like {@link #invalidateState}, for a log that has an unknown number of wrong records. */
+  void invalidateHistory();
 
   /** Returns whether {@code member} may hold history that this replica has yet to copy. */
   boolean isHistorySource(Member member);

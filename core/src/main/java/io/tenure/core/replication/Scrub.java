@@ -72,7 +72,11 @@ final class Scrub {
     return agreedIndex > afterIndex;
   }
 
-  private void makeDue() {
+  boolean isRequested() {
+    return dueNanos == Long.MIN_VALUE;
+  }
+
+  void makeDue() {
     if (dueNanos != Long.MIN_VALUE) {
       // Not the present time: isDue gets the earlier reading at which the node's tick began.
       dueNanos = Long.MIN_VALUE;

@@ -4,6 +4,7 @@ import io.tenure.core.store.DataDamagedException;
 import io.tenure.core.store.ReplicaSize;
 import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.log.LogRecord;
+import io.tenure.protocol.log.SiteHoldoff;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -24,6 +25,14 @@ public interface PartitionState {
 
   /** Returns the highest history floor of the applied records, or 0 (R23). */
   long getHistoryFloor();
+
+  /** Returns the id of the last applied record if that is a seal (S4), or 0. */
+  long getSealId();
+
+  SiteHoldoff getSiteHoldoff();
+
+  /** Reads every lease, and returns the longest period, or 0. */
+  long findMaxLeasePeriodMillis();
 
   /** Returns the last of the records without changes that follow {@code position}, if known. */
   @Nullable LogPosition findChangelessEnd(LogPosition position);

@@ -23,10 +23,16 @@ public final class LogRecord {
     /** From this record on, deadlines are judged by ages (R11). It needs feature level 3. */
     AGES_START,
     /** Raises the history floor (R23). It needs feature level 3. */
-    HISTORY_FLOOR
+    HISTORY_FLOOR,
+    /** Seals the log for as long as it is the last record (S4). With id 0 it cancels a seal. */
+    SEAL,
+    /** Sets the {@link SiteHoldoff}. */
+    SITE_HOLDOFF
   }
 
   private static final int HISTORY_FLOOR_TAG = 10;
+  private static final int SEAL_ID_TAG = 90;
+  private static final int SITE_HOLDOFF_TAG = 91;
 
   private static final Kind[] KINDS = Kind.values();
 
@@ -86,12 +92,39 @@ public final class LogRecord {
 
   /** Returns the index to which this record raises the history floor, or 0. */
   public long findHistoryFloor() {
-    if (kind == Kind.EFFECTS) {
-      return 0;
-    }
+    return kind == Kind.EFFECTS ? 0 : decodeExtensions().getVarLong(HISTORY_FLOOR_TAG);
+  }
+
+  public static LogRecord createSeal(LogPosition position, long timeMicros, long sealId) {
+    ByteWriter writer = new ByteWriter(48);
+    writeHeader(writer, Kind.SEAL, position.index(), position.primaryEpoch(), timeMicros);
+    Extensions.writeVarLong(writer, SEAL_ID_TAG, sealId);
+    return new LogRecord(writer.toByteArray());
+  }
+
+  /** Returns the id of a seal record, or 0. */
+  public long findSealId() {
+    return kind == Kind.SEAL ? decodeExtensions().getVarLong(SEAL_ID_TAG) : 0;
+  }
+
+  public static LogRecord createSiteHoldoff(
+      LogPosition position, long timeMicros, SiteHoldoff holdoff) {
+    ByteWriter writer = new ByteWriter(64);
+    writeHeader(writer, Kind.SITE_HOLDOFF, position.index(), position.primaryEpoch(), timeMicros);
+    Extensions.writeValue(writer, SITE_HOLDOFF_TAG, holdoff, SiteHoldoff::encode);
+    return new LogRecord(writer.toByteArray());
+  }
+
+  public @Nullable SiteHoldoff findSiteHoldoff() {
+    return kind == Kind.SITE_HOLDOFF
+        ? decodeExtensions().findValue(SITE_HOLDOFF_TAG, SiteHoldoff::decode)
+        : null;
+  }
+
+  private Extensions decodeExtensions() {
     ByteReader reader = new ByteReader(bytes);
     decodePreviousIndex(reader);
-    return Extensions.decode(reader).getVarLong(HISTORY_FLOOR_TAG);
+    return Extensions.decode(reader);
   }
 
   /** Reads only the index of the record before an encoded record. */

@@ -60,6 +60,11 @@ public record SiteState(
     return role == SiteRole.STANDBY || role == SiteRole.PROMOTING;
   }
 
+  /** Returns whether the other site serves the calls and readers, or is about to. */
+  public boolean isPassive() {
+    return role == SiteRole.RETIRED || isStandby();
+  }
+
   /** Returns whether every partition must commit the seal record of {@link #sealId}. */
   public boolean isSealOrdered() {
     return role == SiteRole.SEALING || role == SiteRole.RETIRED;

@@ -12,6 +12,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An operator's commands to the manager group. Any thread may call them. Each is safe to repeat,
@@ -52,13 +53,25 @@ public final class GroupClient {
       Function<UUID, byte[]> firstCommand,
       Predicate<byte[]> isEquivalent,
       Duration timeout) {
+    return bootstrap(managers, /* clusterId= */ null, firstCommand, isEquivalent, timeout);
+  }
+
+  /** Creates the group with {@code clusterId}, as a standby needs, or else with a random one. */
+  public CompletableFuture<UUID> bootstrap(
+      List<Address> managers,
+      @Nullable UUID clusterId,
+      Function<UUID, byte[]> firstCommand,
+      Predicate<byte[]> isEquivalent,
+      Duration timeout) {
     return runOnLoop(
         timeout,
         calls ->
             new GroupBootstrap(
                     calls,
                     managers,
-                    new UUID(loop.getRandom().nextLong(), loop.getRandom().nextLong()),
+                    clusterId != null
+                        ? clusterId
+                        : new UUID(loop.getRandom().nextLong(), loop.getRandom().nextLong()),
                     firstCommand,
                     isEquivalent)
                 .createGroup());

@@ -6,12 +6,14 @@ import io.tenure.protocol.map.ClusterMap;
 import io.tenure.protocol.map.MapUpdate;
 import io.tenure.protocol.map.NodeInfo;
 import io.tenure.protocol.map.PartitionConfig;
+import io.tenure.protocol.map.SiteState;
 import io.tenure.simulation.Simulation;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +35,24 @@ public final class ClusterMonitor {
   private final List<ClusterObserver> observers = new ArrayList<>();
   private final List<ClusterObserver.EventObserver> eventObservers = new ArrayList<>();
 
-  ClusterMonitor(Simulation simulation, int partitionCount) {
+  /** The pair that this monitor observes as a whole or in one site, or null. */
+  private final @Nullable SitePair pair;
+
+  /** The one site, whose records go to the pair's monitor, or null. */
+  private final @Nullable SimulatedCluster site;
+
+  /** Creates the monitor of one site of a pair. */
+  ClusterMonitor(ClusterMonitor pairMonitor, SimulatedCluster site) {
+    this.simulation = pairMonitor.simulation;
+    this.pair = pairMonitor.pair;
+    this.site = site;
+    this.map = new ClusterMap(pairMonitor.committedLogs.size());
+    committedLogs.addAll(pairMonitor.committedLogs);
+  }
+
+  ClusterMonitor(Simulation simulation, int partitionCount, @Nullable SitePair pair) {
+    this.pair = pair;
+    this.site = null;
     this.simulation = simulation;
     this.map = new ClusterMap(partitionCount);
     for (int partition = 0; partition < partitionCount; partition++) {
@@ -56,7 +75,7 @@ public final class ClusterMonitor {
   }
 
   ClusterMap getMap() {
-    return map;
+    return pair != null && site == null ? pair.getActive().getMap() : map;
   }
 
   @Nullable NodeInfo findNodeInfo(String name) {
@@ -84,22 +103,64 @@ public final class ClusterMonitor {
     List<Consumer<ClusterObserver>> notifications = new ArrayList<>();
     for (PartitionConfig config : update.configs()) {
       PartitionConfig previous = map.findConfig(config.partition());
-      getCommittedLog(config.partition()).raiseFloor(config.generationIndex() + 1);
-      getCommittedLog(config.partition()).recordMembers(config);
+      if (pair == null || pair.getActive().equals(site)) {
+        recordConfig(config);
+      }
       notifications.add(observer -> observer.onConfigChanged(previous, config));
     }
     map.applyUpdate(update);
     update.nodes().forEach(node -> nodesByName.put(node.name(), node));
+    if (pair != null && site != null) {
+      pair.handleMap(site);
+    }
     notifications.forEach(this::notifyObservers);
+  }
+
+  private void recordConfig(PartitionConfig config) {
+    getCommittedLog(config.partition()).raiseFloor(config.generationIndex() + 1);
+    getCommittedLog(config.partition()).recordMembers(config);
+  }
+
+  /** Continues the committed logs from the last records of the site that {@code promoted} maps. */
+  void reportPromotion(ClusterMap promoted) {
+    List<List<LogRecord>> lostRecords = new ArrayList<>();
+    for (int partition = 0; partition < committedLogs.size(); partition++) {
+      PartitionConfig config = Objects.requireNonNull(promoted.findConfig(partition));
+      recordConfig(config);
+      long lastIndex = config.window().recoveries().getLast().lastIndex();
+      List<LogRecord> records =
+          List.copyOf(getCommittedLog(partition).getRecordsFrom(lastIndex + 1));
+      lostRecords.add(records);
+      if (!records.isEmpty()) {
+        getCommittedLog(partition).acceptLossAfter(lastIndex);
+        notifyObservers(observer -> observer.onRecordsLost(config.partition(), records));
+      }
+    }
+    notifyObservers(observer -> observer.onPromoted(promoted, lostRecords));
   }
 
   void reportAppend(SimulatedNode node, int partition, LogRecord record) {
     getCommittedLog(partition).recordCreation(record, simulation.getNanos());
     notifyObservers(observer -> observer.onAppended(node, partition, record));
+    if (pair != null && site != null) {
+      pair.getCluster().getMonitor().reportAppend(node, partition, record);
+    }
   }
 
   void reportCommittedRecord(SimulatedNode node, int partition, LogRecord record) {
     CommittedLog log = getCommittedLog(partition);
+    if (pair != null && site != null) {
+      ClusterMonitor pairMonitor = pair.getCluster().getMonitor();
+      pairMonitor.notifyObservers(
+          observer -> observer.onSiteCommitted(node, partition, record.getIndex(), record));
+      // A site that was replaced by force may still commit records, all of which are lost.
+      if (SiteState.getTermOf(record.getPrimaryEpoch())
+              >= pairMonitor.getMap().getMode().site().term()
+          || record.equals(log.findRecord(record.getIndex()))) {
+        pairMonitor.reportCommittedRecord(node, partition, record);
+      }
+      return;
+    }
     if (log.isLost(record)) {
       return;
     }
@@ -113,7 +174,7 @@ public final class ClusterMonitor {
     if (record.getIndex() > log.getLastIndex()) {
       log.appendRecord(record);
       List<Effect> effects = CommittedLog.decodeEffects(record);
-      PartitionConfig config = map.findConfig(partition);
+      PartitionConfig config = getMap().findConfig(partition);
       if (divergedPartitions.get(partition)
           && config != null
           && record.getIndex() <= config.generationIndex()) {
@@ -130,7 +191,7 @@ public final class ClusterMonitor {
    * which its history diverges from the reference.
    */
   private boolean replacesLostRecord(SimulatedNode node, int partition, LogRecord record) {
-    PartitionConfig config = map.findConfig(partition);
+    PartitionConfig config = getMap().findConfig(partition);
     CommittedLog log = getCommittedLog(partition);
     return config != null
         && record.getIndex() <= config.generationIndex()

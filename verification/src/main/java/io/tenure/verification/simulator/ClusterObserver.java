@@ -67,6 +67,18 @@ public interface ClusterObserver {
    */
   default void onRecordRecovered(int partition, LogRecord record, List<Effect> effects) {}
 
+  /**
+   * A replica of either site of a pair commits {@code record}, even a lost one, or without a record
+   * installs a snapshot at {@code index}.
+   */
+  default void onSiteCommitted(
+      SimulatedNode node, int partition, long index, @Nullable LogRecord record) {}
+
+  /**
+   * The site of {@code map} is promoted without {@code lostRecords}, which are listed by partition.
+   */
+  default void onPromoted(ClusterMap map, List<List<LogRecord>> lostRecords) {}
+
   /** The machine of {@code host} and its clock have stopped. */
   default void onFrozen(SimulatedHost host) {}
 

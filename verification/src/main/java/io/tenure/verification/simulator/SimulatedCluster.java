@@ -11,6 +11,7 @@ import io.tenure.protocol.map.ClusterMap;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.runtime.Address;
+import io.tenure.server.raft.GroupClient;
 import io.tenure.simulation.SimulatedNetwork;
 import io.tenure.simulation.SimulatedProcess;
 import io.tenure.simulation.Simulation;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
@@ -55,6 +57,14 @@ public final class SimulatedCluster {
   private final FrameRules frameRules;
   private final SimulatedOperator operator;
   private final Coverage coverage = new Coverage();
+
+  /** Set in the cluster that stands for a pair of sites. It has no servers of its own. */
+  private final @Nullable SitePair pair;
+
+  /** For a site of a pair, the cluster that stands for both, and otherwise this one. */
+  private final SimulatedCluster root;
+
+  private final String namePrefix;
   private final List<SimulatedManager> managers = new ArrayList<>();
   private final List<SimulatedNode> nodes = new ArrayList<>();
   private final List<SimulatedGateway> gateways = new ArrayList<>();
@@ -62,18 +72,40 @@ public final class SimulatedCluster {
   private @Nullable Consumer<String> traceSink;
   private @Nullable AssertionError firstFailure;
   private int clientCount;
+  private @Nullable UUID clusterId;
 
   /** Creates a cluster without servers, so that observers can be added before {@link #start}. */
   public SimulatedCluster(long seed, ClusterSpec spec) {
+    this(seed, spec, /* pair= */ null);
+  }
+
+  SimulatedCluster(long seed, ClusterSpec spec, @Nullable SitePair pair) {
     this.spec = spec;
+    this.pair = pair;
+    root = this;
+    namePrefix = "";
     simulation = new Simulation(seed);
     simulation.setMaxClockDrift(Invariant.MAX_CLOCK_DRIFT);
-    monitor = new ClusterMonitor(simulation, spec.partitionCount);
+    monitor = new ClusterMonitor(simulation, spec.partitionCount, pair);
     frameRules = new FrameRules(simulation.getNetwork());
     operator = new SimulatedOperator(this);
     simulation.setFailureHandler(this::handleProcessFailure);
     simulation.setEventHook(this::finishEvent);
-    Invariant.createServerInvariants(this).forEach(monitor::addObserver);
+    (pair == null ? Invariant.createServerInvariants(this) : Invariant.createLogInvariants(this))
+        .forEach(monitor::addObserver);
+  }
+
+  /** Creates one site of the pair that {@code root} stands for. */
+  SimulatedCluster(SimulatedCluster root, String namePrefix) {
+    this.root = root;
+    this.namePrefix = namePrefix;
+    pair = null;
+    spec = root.spec;
+    simulation = root.simulation;
+    monitor = new ClusterMonitor(root.monitor, this);
+    frameRules = root.frameRules;
+    operator = new SimulatedOperator(this);
+    Invariant.createSiteInvariants(this).forEach(monitor::addObserver);
   }
 
   /** Starts three nodes, three managers and one partition. */
@@ -92,21 +124,7 @@ public final class SimulatedCluster {
 
   /** Starts the servers, initializes the cluster and waits until it is healthy. */
   public void start() {
-    for (int i = 0; i < spec.managerCount; i++) {
-      addManager();
-    }
-    for (int i = 0; i < spec.nodeCount; i++) {
-      addNode();
-    }
-    byte[] command =
-        new ClusterSettings(
-                spec.partitionCount, spec.nodeCount, spec.scatterWidth, spec.baseIndex, false)
-            .toBootstrapCommand(spec.featureLevel);
-    awaitResult(
-        operator
-            .createGroupClient()
-            .bootstrap(getManagerAddresses(), _ -> command, DEFAULT_TIMEOUT));
-    runUntil(() -> managers.stream().allMatch(SimulatedManager::isCurrent));
+    startServers(/* activeClusterId= */ null, List.of());
     awaitHealthy();
     for (int i = 0; i < spec.gatewayCount; i++) {
       SimulatedGateway gateway = new SimulatedGateway(this, "gateway-" + i);
@@ -114,6 +132,49 @@ public final class SimulatedCluster {
       gateway.start();
       runUntil(gateway::isReady);
     }
+  }
+
+  /** Creates the cluster, which with an {@code activeClusterId} is a standby. */
+  void startServers(@Nullable UUID activeClusterId, List<Address> activeEndpoints) {
+    for (int i = 0; i < spec.managerCount; i++) {
+      addManager();
+    }
+    for (int i = 0; i < spec.nodeCount; i++) {
+      addNode();
+    }
+    ClusterSettings settings =
+        new ClusterSettings(
+            spec.partitionCount, spec.nodeCount, spec.scatterWidth, spec.baseIndex, false);
+    GroupClient group = operator.createGroupClient();
+    clusterId =
+        awaitResult(
+            activeClusterId == null
+                ? group.bootstrap(
+                    getManagerAddresses(),
+                    _ -> settings.toBootstrapCommand(spec.featureLevel),
+                    DEFAULT_TIMEOUT)
+                : group.bootstrap(
+                    getManagerAddresses(),
+                    activeClusterId,
+                    id ->
+                        settings.toStandbyBootstrapCommand(
+                            id, /* siteId= */ 2, /* activeTerm= */ 0, activeEndpoints),
+                    _ -> false,
+                    DEFAULT_TIMEOUT));
+    runUntil(() -> managers.stream().allMatch(SimulatedManager::isCurrent));
+  }
+
+  UUID getClusterId() {
+    return Objects.requireNonNull(clusterId, "the cluster has not started");
+  }
+
+  String getNamePrefix() {
+    return namePrefix;
+  }
+
+  /** Returns whether this cluster stands for a {@link SitePair}. */
+  public boolean isPair() {
+    return pair != null;
   }
 
   // Hosts.
@@ -126,7 +187,8 @@ public final class SimulatedCluster {
   /** Like {@link #addNode()}, with {@code hostLabel}. The node still has a machine of its own. */
   public SimulatedNode addNode(String hostLabel) {
     String zone = spec.zoneCount == 0 ? "" : "zone-" + getNextHostIndex() % spec.zoneCount;
-    return startServer(new SimulatedNode(this, "node-" + nodes.size(), hostLabel, zone), nodes);
+    return startServer(
+        new SimulatedNode(this, namePrefix + "node-" + nodes.size(), hostLabel, zone), nodes);
   }
 
   private int getNextHostIndex() {
@@ -137,7 +199,8 @@ public final class SimulatedCluster {
 
   /** Starts a manager with an empty disk, which joins the group only if the operator adds it. */
   public SimulatedManager addManager() {
-    return startServer(new SimulatedManager(this, "manager-" + managers.size()), managers);
+    return startServer(
+        new SimulatedManager(this, namePrefix + "manager-" + managers.size()), managers);
   }
 
   /** Starts a client on a new machine, and waits until it has connected. */
@@ -149,13 +212,15 @@ public final class SimulatedCluster {
 
   /** Starts a client on a new machine without advancing time. */
   public SimulatedClient startClient(ClientOptions options) {
-    return new SimulatedClient(this, "client-" + clientCount++, options);
+    return new SimulatedClient(this, "client-" + root.clientCount++, options);
   }
 
   /** Returns the default options, with every node as an endpoint. */
   public ClientOptions createClientOptions() {
     return ClientOptions.endpoints(
-        nodes.stream().map(node -> node.getAddress().toString()).collect(Collectors.joining(",")));
+        getNodes().stream()
+            .map(node -> node.getAddress().toString())
+            .collect(Collectors.joining(",")));
   }
 
   /** Returns the default options, with {@code endpoints} as the only ones. */
@@ -171,7 +236,9 @@ public final class SimulatedCluster {
   }
 
   public List<SimulatedNode> getNodes() {
-    return Collections.unmodifiableList(nodes);
+    return pair == null
+        ? Collections.unmodifiableList(nodes)
+        : pair.getSites().stream().flatMap(site -> site.nodes.stream()).toList();
   }
 
   /** Returns the node that has {@code nodeId} in the map. */
@@ -242,7 +309,7 @@ public final class SimulatedCluster {
   /** Returns how often {@code event} has occurred on all nodes. */
   public long getCount(Counters.Event event) {
     long count = 0;
-    for (SimulatedNode node : nodes) {
+    for (SimulatedNode node : getNodes()) {
       count += node.getCounters().getCount(event);
     }
     return count;
@@ -396,7 +463,7 @@ public final class SimulatedCluster {
   }
 
   public Coverage getCoverage() {
-    return coverage;
+    return root.coverage;
   }
 
   /**
@@ -406,14 +473,17 @@ public final class SimulatedCluster {
   public void enableTrace(Consumer<String> sink) {
     traceSink = sink;
     monitor.addObserver(new ClusterTracer(this));
+    if (pair != null) {
+      pair.getSites().forEach(site -> site.monitor.addObserver(new ClusterTracer(site)));
+    }
   }
 
   /** Adds a line with the true time and the running process, if the trace is enabled. */
   @SuppressWarnings("AnnotateFormatMethod")
   public void addTraceLine(String format, @Nullable Object... arguments) {
-    if (traceSink != null) {
+    if (root.traceSink != null) {
       SimulatedProcess process = simulation.getCurrentProcess();
-      traceSink.accept(
+      root.traceSink.accept(
           String.format(
               Locale.ROOT,
               "%11.6f %-10s %s",
@@ -428,22 +498,23 @@ public final class SimulatedCluster {
    * catch the error.
    */
   public void reportFailure(AssertionError failure) {
-    if (firstFailure == null) {
+    if (root.firstFailure == null) {
       addTraceLine("FAILURE %s", failure.getMessage());
-      firstFailure = failure;
+      root.firstFailure = failure;
     }
   }
 
   /** Throws the first reported failure, if any. */
   public void throwReportedFailure() {
-    if (firstFailure != null) {
-      throw firstFailure;
+    if (root.firstFailure != null) {
+      throw root.firstFailure;
     }
   }
 
   private <T extends SimulatedServer> T startServer(T server, List<T> servers) {
     servers.add(server);
     serversByName.put(server.getName(), server);
+    root.serversByName.put(server.getName(), server);
     server.start();
     return server;
   }

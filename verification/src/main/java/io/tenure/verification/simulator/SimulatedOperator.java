@@ -34,7 +34,7 @@ public final class SimulatedOperator extends SimulatedHost {
   private final Set<Integer> partitionsWithDeclaredHistory = new HashSet<>();
 
   SimulatedOperator(SimulatedCluster cluster) {
-    super(cluster, "operator");
+    super(cluster, cluster.getNamePrefix() + "operator");
     startProcess();
   }
 

@@ -34,7 +34,6 @@ import io.tenure.server.raft.RaftProto;
 import io.tenure.verification.simulator.RawConnection.Frame;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
@@ -70,7 +69,7 @@ class InvalidFrameTest {
 
   @Test
   void explainsUnknownFrameTypeInEveryRole() {
-    for (Role role : EnumSet.complementOf(EnumSet.of(Role.STANDBY))) {
+    for (Role role : Role.values()) {
       RawConnection connection =
           role.compareTo(Role.NODE) < 0 || role.compareTo(Role.GATEWAY) >= 0
               ? connectToSecondary(role, Member.NONE)

@@ -99,6 +99,12 @@ final class SiteCommands {
         controller.isPeerReachable()
             ? SiteRecords.findPromotionRefusal(status.getPeer())
             : "the standby has not answered for %d ms".formatted(status.getPeerSilenceMillis());
+    int lackingCount = status.getPeer().getPartitions().getLackingHistoryCount();
+    if (refusal == null && lackingCount > 0) {
+      refusal =
+          "the standby is still copying the feed's history of %d partitions"
+              .formatted(lackingCount);
+    }
     long lagMillis = status.getPeer().getPartitions().getMaxLagMillis();
     if (refusal == null && lagMillis > timeoutMillis / 2) {
       refusal =

@@ -102,6 +102,8 @@ final class SiteSurvey {
       }
       totals
           .setServingCount(totals.getServingCount() + (report.getServing() ? 1 : 0))
+          .setLackingHistoryCount(
+              totals.getLackingHistoryCount() + (report.getLacksHistory() ? 1 : 0))
           .setMaxLagMillis(Math.max(totals.getMaxLagMillis(), report.getLagMillis()))
           .setMaxHoldoffRemainingMillis(
               Math.max(totals.getMaxHoldoffRemainingMillis(), report.getHoldoffRemainingMillis()));

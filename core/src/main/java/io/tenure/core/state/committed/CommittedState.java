@@ -25,6 +25,7 @@ import io.tenure.runtime.Worker;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.Objects;
 import java.util.function.Consumer;
 
 /**
@@ -104,6 +105,10 @@ public final class CommittedState {
     if (record.getKind() == LogRecord.Kind.AGES_START) {
       header.agesIndex = index;
     }
+    header.sealId = record.findSealId();
+    if (record.getKind() == LogRecord.Kind.SITE_HOLDOFF) {
+      header.siteHoldoff = Objects.requireNonNull(record.findSiteHoldoff());
+    }
     long firstDeadlineMicros =
         record.getKind() == LogRecord.Kind.EFFECTS
             ? applyBody(record.openBody(), index, account)
@@ -119,6 +124,7 @@ public final class CommittedState {
     advancePosition(position.primaryEpoch(), position.index(), timeMicros);
 
     header.lockHoldoffEndMicros = lockHoldoffEndMicros;
+    header.sealId = 0;
     leases
         .listAttachedKeys()
         .forEach(key -> rows.commitRow(new Key(key), Row.createAbsent(position.index())));

@@ -1,5 +1,6 @@
 package io.tenure.core.state.format;
 
+import io.tenure.protocol.log.SiteHoldoff;
 import io.tenure.protocol.request.CallOrigin;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
@@ -17,6 +18,8 @@ public final class PartitionHeader {
   private static final int AGES_INDEX_TAG = 1;
   private static final int HISTORY_FLOOR_TAG = 10;
   private static final int CHANGELESS_RUNS_TAG = 11;
+  private static final int SEAL_ID_TAG = 90;
+  private static final int SITE_HOLDOFF_TAG = 91;
 
   public long appliedPrimaryEpoch;
   public long appliedIndex;
@@ -42,6 +45,11 @@ public final class PartitionHeader {
   /** Empty while {@link #historyFloor} is 0. */
   public ChangelessRuns changelessRuns = new ChangelessRuns();
 
+  /** The id of the last applied record if that is a seal (S4), or 0. */
+  public long sealId;
+
+  public SiteHoldoff siteHoldoff = SiteHoldoff.NONE;
+
   public byte[] toByteArray() {
     ByteWriter writer = new ByteWriter();
     writer.writeVarLong(appliedPrimaryEpoch);
@@ -61,6 +69,12 @@ public final class PartitionHeader {
         CHANGELESS_RUNS_TAG,
         changelessRuns.isEmpty() ? null : changelessRuns,
         ChangelessRuns::encode);
+    Extensions.writeVarLong(extensions, SEAL_ID_TAG, sealId);
+    Extensions.writeValue(
+        extensions,
+        SITE_HOLDOFF_TAG,
+        siteHoldoff.promotionIndex() == 0 ? null : siteHoldoff,
+        SiteHoldoff::encode);
     if (extensions.getSize() > 0) {
       writer.writeByte(EXTENSIONS_MARKER);
       writer.writeBytes(extensions.toByteArray());
@@ -85,6 +99,10 @@ public final class PartitionHeader {
       Extensions extensions = Extensions.decode(new ByteReader(reader.readBytes()));
       agesIndex = extensions.getVarLong(AGES_INDEX_TAG);
       historyFloor = extensions.getVarLong(HISTORY_FLOOR_TAG);
+      sealId = extensions.getVarLong(SEAL_ID_TAG);
+      siteHoldoff =
+          Objects.requireNonNullElse(
+              extensions.findValue(SITE_HOLDOFF_TAG, SiteHoldoff::decode), SiteHoldoff.NONE);
       changelessRuns =
           Objects.requireNonNullElseGet(
               extensions.findValue(CHANGELESS_RUNS_TAG, ChangelessRuns::decode),

@@ -237,6 +237,12 @@ public final class LeaseTable extends LeaseIndex {
     changedRows.drainRows(keyspace, agesIndex, batch);
   }
 
+  /** Returns the longest period of any lease, or 0. */
+  public long findMaxPeriodMillis() {
+    deferredHolds.enterAllHolds();
+    return listLeases().stream().mapToLong(lease -> lease.periodMillis).max().orElse(0);
+  }
+
   /** Returns the number of committed rows that the store lacks or still has. */
   public int getChangedRowCount() {
     return changedRows.getSize();

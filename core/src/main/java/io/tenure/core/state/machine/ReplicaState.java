@@ -12,6 +12,7 @@ import io.tenure.core.store.DataDamagedException;
 import io.tenure.core.store.ReplicaSize;
 import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.log.LogRecord;
+import io.tenure.protocol.log.SiteHoldoff;
 import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.runtime.Invariants;
 import io.tenure.runtime.StateStore;
@@ -79,6 +80,21 @@ final class ReplicaState implements PartitionState {
   @Override
   public long getHistoryFloor() {
     return committed.header.historyFloor;
+  }
+
+  @Override
+  public long getSealId() {
+    return committed.header.sealId;
+  }
+
+  @Override
+  public SiteHoldoff getSiteHoldoff() {
+    return committed.header.siteHoldoff;
+  }
+
+  @Override
+  public long findMaxLeasePeriodMillis() {
+    return committed.leases.findMaxPeriodMillis();
   }
 
   @Override

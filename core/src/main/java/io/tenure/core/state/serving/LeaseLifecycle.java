@@ -4,6 +4,7 @@ import io.tenure.core.state.PrimaryLog;
 import io.tenure.core.state.format.Key;
 import io.tenure.core.state.leases.Claim;
 import io.tenure.core.state.leases.Lease;
+import io.tenure.protocol.LeaseIds;
 import io.tenure.protocol.log.Effect;
 import io.tenure.protocol.log.EffectKind;
 import io.tenure.protocol.request.Condition;
@@ -75,7 +76,24 @@ final class LeaseLifecycle {
   }
 
   boolean isDue(Lease lease) {
-    return state.leases.getDueMicros(lease) <= state.getTimeMicros();
+    return state.leases.getDueMicros(lease) <= state.getTimeMicros() || precedesPromotion(lease);
+  }
+
+  /**
+   * Ends the leases from before a forced promotion (S6). Every primary does so before it grants
+   * one, so either all leases are that old or none is.
+   */
+  void endLeasesBeforePromotion() {
+    while (state.committed.header.siteHoldoff.promotionIndex() > 0
+        && state.leases.getLeaseCount() > 0
+        && precedesPromotion(state.leases.getFirstLease())) {
+      state.readClock();
+      expireLease(state.leases.getFirstLease());
+    }
+  }
+
+  private boolean precedesPromotion(Lease lease) {
+    return LeaseIds.getIndex(lease.id) < state.committed.header.siteHoldoff.promotionIndex();
   }
 
   /** Also adds to {@code lockNames} the locks that {@code operation} can observe or free. */

@@ -92,6 +92,7 @@ public final class PrimaryState {
                 state, admission, evaluator, responder, jobs, this::expireObservedState));
     state.setEffectListener(this::onEffect);
     lifecycle.setWaiterPresence(polls::isWaiterPresent);
+    lifecycle.endLeasesBeforePromotion();
     unclaimedGrants.startWatching();
     queueAdvancer.startAdvancing();
     if (!committed.transactions.isEmpty()) {

@@ -10,6 +10,7 @@ import io.tenure.protocol.LeaseIds;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.LockShare;
 import io.tenure.protocol.Origins;
+import io.tenure.protocol.log.SiteHoldoff;
 import io.tenure.protocol.request.Condition;
 import io.tenure.protocol.request.LockStatus;
 import io.tenure.protocol.request.Mutation;
@@ -135,8 +136,34 @@ final class TransactionChecker {
         null);
   }
 
+  /** The operator can end this holdoff at any time, so the caller retries within a second. */
+  private Result createSiteHoldoffRefusal(SiteHoldoff holdoff) {
+    long remainingMicros = holdoff.endMicros() - state.getTimeMicros();
+    return new Result.Failure(
+        ErrorCode.UNAVAILABLE,
+        holdoff.isWithheld()
+            ? "this site was promoted by force, and grants no lock until the old site has retired"
+                + " or `tenure site confirm-stopped` was run"
+            : "partition %d grants no lock for another %d s, until the old site's leases have expired"
+                .formatted(
+                    state.committed.keyspace.partition(), Math.ceilDiv(remainingMicros, 1_000_000)),
+        "",
+        (int) Math.min(1000, remainingMicros / 1000));
+  }
+
   /** The partition's holdoff covers the longest lease, and a longer period extends it. */
   private @Nullable Result checkHoldoff(Condition.HoldoffElapsed holdoff, int conditionIndex) {
+    long siteEndMicros = state.committed.header.siteHoldoff.endMicros();
+    if (siteEndMicros != 0
+        && state.getTimeMicros() - 1000 * holdoff.periodMillis() < siteEndMicros) {
+      return new Result.Conflict(
+          ErrorCode.LOCK_HELD,
+          "the forced promotion of this site may have lost key %s, whose holder can still rely on it"
+              .formatted(new Key(holdoff.key())),
+          conditionIndex,
+          0,
+          null);
+    }
     long endMicros = state.committed.header.lockHoldoffEndMicros;
     long remainingMicros =
         endMicros
@@ -230,6 +257,11 @@ final class TransactionChecker {
                   state.committed.keyspace.partition(), Math.ceilDiv(holdoffMicros, 1_000_000)),
           "",
           Math.toIntExact(holdoffMicros / 1000));
+    }
+    SiteHoldoff siteHoldoff = state.committed.header.siteHoldoff;
+    if (siteHoldoff.endMicros() > state.getTimeMicros()
+        && Keys.findConsumerName(acquire.name()) == null) {
+      return createSiteHoldoffRefusal(siteHoldoff);
     }
     byte[] name = acquire.name();
     Claim grant = state.leases.findGrant(name);

@@ -47,11 +47,15 @@ public final class SeededRun {
   }
 
   /** Runs the seed. Call it once. */
-  @SuppressWarnings("AssertionFailureIgnored")
   public SeedResult execute() {
+    return runToResult(cluster, this::runPhases);
+  }
+
+  @SuppressWarnings("AssertionFailureIgnored")
+  static SeedResult runToResult(SimulatedCluster cluster, Runnable phases) {
     Throwable failure = null;
     try {
-      runPhases();
+      phases.run();
     } catch (RestartsKeepCommittedRecords.AllCopiesLostError e) {
       cluster.addTraceLine("the run ends, because no in-sync copy is left: %s", e.getMessage());
       cluster.getCoverage().increment("run.all_copies_lost");
@@ -125,20 +129,24 @@ public final class SeededRun {
             });
   }
 
-  private void runPhases() {
-    cluster.addTraceLine("%s", plan.describePlan());
+  static void limitEventCount(SimulatedCluster cluster, long maxEventCount) {
     cluster
         .getMonitor()
         .addObserver(
             new ClusterObserver.EventObserver() {
               @Override
               public void onEventEnded() {
-                if (cluster.getSimulation().getEventCount() > MAX_EVENT_COUNT) {
+                if (cluster.getSimulation().getEventCount() > maxEventCount) {
                   throw new AssertionError(
-                      "Livelock: the run exceeds " + MAX_EVENT_COUNT + " events");
+                      "Livelock: the run exceeds " + maxEventCount + " events");
                 }
               }
             });
+  }
+
+  private void runPhases() {
+    cluster.addTraceLine("%s", plan.describePlan());
+    limitEventCount(cluster, MAX_EVENT_COUNT);
     cluster.getNetwork().setDelay(Duration.ofNanos(50_000), plan.maxNetworkDelay());
     cluster.getMonitor().addObserver(new DeposedPrimariesCannotRead(cluster));
     RestartsKeepCommittedRecords restarts =
@@ -167,7 +175,10 @@ public final class SeededRun {
     if (!lostPartitions.isEmpty()) {
       cluster.getCoverage().increment("run.accepted_losses");
     }
-    History history = workload.finishHistory(lostPartitions);
+    checkHistory(cluster, workload.finishHistory(lostPartitions), Set.of());
+  }
+
+  static void checkHistory(SimulatedCluster cluster, History history, Set<String> ignoredChecks) {
     cluster.throwReportedFailure();
     for (CheckResult result :
         HistoryChecks.checkHistoryWithReadLease(
@@ -175,7 +186,7 @@ public final class SeededRun {
       cluster
           .getCoverage()
           .add("history." + result.name().replace(' ', '_'), result.checkedCount());
-      if (result.isViolated()) {
+      if (result.isViolated() && !ignoredChecks.contains(result.name())) {
         throw new AssertionError(
             "History: %s: %s %s".formatted(result.name(), result.summary(), result.evidence()));
       }

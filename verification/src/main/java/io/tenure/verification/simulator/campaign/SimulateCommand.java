@@ -28,6 +28,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
@@ -67,6 +68,9 @@ public final class SimulateCommand implements Callable<Integer> {
       description = "Runs one seed and prints its trace.")
   @Nullable Long replaySeed;
 
+  @Option(names = "--sites", description = "Runs an active site and its standby.")
+  boolean twoSites;
+
   @Option(names = "--frames", description = "Adds every frame to the trace of --replay.")
   boolean traceFrames;
 
@@ -98,7 +102,9 @@ public final class SimulateCommand implements Callable<Integer> {
 
   private boolean runCampaign() throws InterruptedException, ExecutionException {
     SeedSupervisor supervisor =
-        new SeedSupervisor(seed -> new SeededRun(seed).execute(), SEED_TIMEOUT);
+        new SeedSupervisor(
+            seed -> twoSites ? new SitePairRun(seed).execute() : new SeededRun(seed).execute(),
+            SEED_TIMEOUT);
     CampaignReport report = new CampaignReport();
     AtomicLong startedCount = new AtomicLong();
     long startNanos = System.nanoTime();
@@ -134,8 +140,16 @@ public final class SimulateCommand implements Callable<Integer> {
   }
 
   private boolean replaySeed(long seed, Logger productLogger) {
+    if (twoSites) {
+      SitePairRun run = new SitePairRun(seed);
+      return replayRun(run.getCluster(), run::execute, productLogger);
+    }
     SeededRun run = new SeededRun(seed);
-    SimulatedCluster cluster = run.getCluster();
+    return replayRun(run.getCluster(), run::execute, productLogger);
+  }
+
+  private boolean replayRun(
+      SimulatedCluster cluster, Supplier<SeedResult> run, Logger productLogger) {
     cluster.enableTrace(out::println);
     if (traceFrames) {
       cluster
@@ -155,13 +169,13 @@ public final class SimulateCommand implements Callable<Integer> {
     appender.start();
     productLogger.addAppender(appender);
     productLogger.setLevel(Level.DEBUG);
-    SeedResult result = run.execute();
+    SeedResult result = run.get();
     if (result.failure() != null) {
       result.failure().printStackTrace(out);
     }
     out.printf(
         "seed %d %s, trace hash %016x%n",
-        seed, result.failure() == null ? "passed" : "failed", result.traceHash());
+        result.seed(), result.failure() == null ? "passed" : "failed", result.traceHash());
     return result.failure() == null;
   }
 

@@ -6,7 +6,7 @@ import io.tenure.verification.simulator.SimulatedCluster;
 import io.tenure.verification.simulator.SimulatedHost;
 import io.tenure.verification.simulator.SimulatedManager;
 import io.tenure.verification.simulator.SimulatedServer;
-import io.tenure.verification.simulator.workload.Workload;
+import io.tenure.verification.simulator.workload.ClientLoad;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,7 +16,7 @@ final class FaultContext {
   private static final int MIN_DURATION_MILLIS = 20;
 
   final SimulatedCluster cluster;
-  final Workload workload;
+  final ClientLoad workload;
   final FaultSpec spec;
   final RandomChoices choices;
   private final List<Runnable> pendingRepairs = new ArrayList<>();
@@ -29,7 +29,7 @@ final class FaultContext {
   /** What is added to the duration of the faults that start now. */
   Duration extraDuration = Duration.ZERO;
 
-  FaultContext(SimulatedCluster cluster, Workload workload, FaultSpec spec) {
+  FaultContext(SimulatedCluster cluster, ClientLoad workload, FaultSpec spec) {
     this.cluster = cluster;
     this.workload = workload;
     this.spec = spec;

@@ -4,10 +4,11 @@ import io.tenure.verification.simulator.RandomChoices;
 import io.tenure.verification.simulator.SimulatedCluster;
 import io.tenure.verification.simulator.SimulatedNode;
 import io.tenure.verification.simulator.SimulatedServer;
-import io.tenure.verification.simulator.workload.Workload;
+import io.tenure.verification.simulator.workload.ClientLoad;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -46,8 +47,15 @@ public final class FaultInjector {
   private long nextTriggerNanos;
   private long suspensionEndNanos;
   private boolean stopped;
+  private boolean restartsServers = true;
 
-  public FaultInjector(SimulatedCluster cluster, Workload workload, FaultSpec spec) {
+  public FaultInjector(SimulatedCluster cluster, ClientLoad workload, FaultSpec spec) {
+    this(cluster, workload, spec, _ -> true);
+  }
+
+  /** Draws the enabled faults only from those whose names pass {@code filter}. */
+  public FaultInjector(
+      SimulatedCluster cluster, ClientLoad workload, FaultSpec spec, Predicate<String> filter) {
     this.context = new FaultContext(cluster, workload, spec);
     this.cluster = cluster;
     this.choices = context.choices;
@@ -67,7 +75,10 @@ public final class FaultInjector {
             .flatMap(List::stream)
             .toList();
     enabledFaults =
-        faults.stream().filter(_ -> choices.drawBoolean(spec.kindProbability())).toList();
+        faults.stream()
+            .filter(
+                fault -> choices.drawBoolean(spec.kindProbability()) && filter.test(fault.name()))
+            .toList();
     tolerableFaults = faults.stream().filter(Fault::tolerable).toList();
     longFaults = faults.stream().filter(fault -> LONG_FAULT_NAMES.contains(fault.name())).toList();
     faultAfterIdleTime =
@@ -123,6 +134,18 @@ public final class FaultInjector {
     }
   }
 
+  /** Repairs every active fault, and injects none until {@link #resumeFaults}. */
+  public void pauseFaults(boolean restartsServers) {
+    this.restartsServers = restartsServers;
+    suspensionEndNanos = Long.MAX_VALUE;
+    context.repairAll();
+  }
+
+  public void resumeFaults() {
+    restartsServers = true;
+    suspensionEndNanos = 0;
+  }
+
   /** Repairs every active fault and injects no further one. */
   public void stop() {
     stopped = true;
@@ -148,7 +171,9 @@ public final class FaultInjector {
   }
 
   private void superviseServers() {
-    context.restartEndedServers();
+    if (restartsServers) {
+      context.restartEndedServers();
+    }
     cluster.getSimulation().schedule(RESTART_INTERVAL, this::superviseServers);
   }
 

@@ -39,6 +39,22 @@ public abstract class Invariant implements ClusterObserver {
         new ScrubsFindNoMismatch(cluster));
   }
 
+  /** Creates those that hold for the committed logs of a pair of sites. */
+  public static List<Invariant> createLogInvariants(SimulatedCluster cluster) {
+    return List.of(
+        new CommittedRecordsAgree(cluster),
+        new RequestsTakeEffectOnce(cluster),
+        new IntentsFollowDecisions(cluster),
+        new GrantsAreExclusive(cluster),
+        new SharesFitCapacity(cluster),
+        new AgesAreLowerBounds(cluster));
+  }
+
+  /** Creates those that hold within each site of a pair, whatever its role. */
+  public static List<Invariant> createSiteInvariants(SimulatedCluster site) {
+    return List.of(new ManagersAgree(site), new ScrubsFindNoMismatch(site));
+  }
+
   /** Fails the run, under this class's name, unless {@code condition} holds. */
   @SuppressWarnings("AnnotateFormatMethod")
   protected final void checkCondition(

@@ -3,10 +3,12 @@ package io.tenure.verification.simulator.invariant;
 import io.tenure.protocol.log.Effect;
 import io.tenure.protocol.log.LogRecord;
 import io.tenure.protocol.log.RecordBody;
+import io.tenure.protocol.map.ClusterMap;
 import io.tenure.verification.simulator.SimulatedCluster;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** R10: no two committed records have the same request id. */
 final class RequestsTakeEffectOnce extends Invariant {
@@ -32,5 +34,10 @@ final class RequestsTakeEffectOnce extends Invariant {
           call.sequence(),
           call.clientId());
     }
+  }
+
+  @Override
+  public void onPromoted(ClusterMap map, List<List<LogRecord>> lostRecords) {
+    lostRecords.forEach(records -> recordsByCall.values().removeAll(Set.copyOf(records)));
   }
 }

@@ -3,6 +3,8 @@ package io.tenure.verification.simulator.invariant;
 import io.tenure.protocol.LockShare;
 import io.tenure.protocol.log.Effect;
 import io.tenure.protocol.log.LogRecord;
+import io.tenure.protocol.map.ClusterMap;
+import io.tenure.verification.simulator.CommittedLog;
 import io.tenure.verification.simulator.SimulatedCluster;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -57,6 +59,17 @@ final class SharesFitCapacity extends Invariant {
             lock.heldWeight -= share == null ? 0 : share.weight();
           }
         }
+      }
+    }
+  }
+
+  /** Starts again from the records that the promoted site has. */
+  @Override
+  public void onPromoted(ClusterMap map, List<List<LogRecord>> lostRecords) {
+    locks.clear();
+    for (int partition = 0; partition < lostRecords.size(); partition++) {
+      for (LogRecord record : cluster.getCommittedLog(partition).getRecordsFrom(0)) {
+        onCommitted(partition, record, CommittedLog.decodeEffects(record));
       }
     }
   }

@@ -59,6 +59,9 @@ final class OutageRecorder implements ClusterObserver {
    */
   void recordLastFreezes() {
     lastFreezes.values().forEach(this::recordFreeze);
+    if (cluster.isPair()) {
+      return;
+    }
     LeasesExpireOnTime invariant = cluster.getMonitor().getObserver(LeasesExpireOnTime.class);
     invariant.listClockLags().forEach(history::append);
     cluster

@@ -18,7 +18,7 @@ import java.util.stream.Stream;
  * Random clients that use the whole API. Their results are checked against the committed logs, and
  * recorded as a history.
  */
-public final class Workload {
+public final class Workload implements ClientLoad {
   /** The "few seconds" of P5. */
   private static final Duration MAX_OUTAGE = Duration.ofSeconds(5);
 
@@ -53,6 +53,7 @@ public final class Workload {
   }
 
   /** Makes every client read and write one key of {@code partition} often, for a few seconds. */
+  @Override
   public void pollPartition(int partition) {
     clients.forEach(client -> client.pollPartition(partition));
   }
@@ -66,10 +67,12 @@ public final class Workload {
    * Returns one key per partition that no client uses before the final read, so that only a scrub
    * or a snapshot can find damage to it.
    */
+  @Override
   public List<String> getUnreadKeys() {
     return unreadKeys;
   }
 
+  @Override
   public List<SimulatedClient> getHosts() {
     return clients.stream().map(WorkloadClient::getHost).toList();
   }

@@ -28,8 +28,8 @@ final class PromiseVariants {
                 "FeedResumptionTest.resumes60ReadersAfterDivergentTailsAndOnRebuiltReplica")
             .replaceSource(
                 PRIMARY,
-                "log.appendRecord(record);",
-                "log.appendRecord(record); if (serving)"
+                "windowShare.addRecord(record.getSize());",
+                "windowShare.addRecord(record.getSize()); if (serving)"
                     + " replica.getListener().onCommitted(log.getPartition(), record);")
             .replaceSource(
                 REPLICA,
