@@ -73,7 +73,7 @@ final class NodeConnection implements ConnectionHandler {
     loop.execute(
         () -> {
           mapReply = reply;
-          sendRequest(new MapRequest(0), reply);
+          sendRequest(new MapRequest(0, /* routesOnly= */ false, /* local= */ true), reply);
         });
     return reply;
   }

@@ -65,11 +65,11 @@ final class ClientGateway implements Acceptor.Service {
     this.replicas = replicas;
     this.manager = manager;
     this.map = replicas.getMap();
-    this.mapRequests = new MapRequests(map);
+    this.mapRequests = new MapRequests(context, map);
     this.queues = new CallQueues(context, this::routeCall);
     this.forwardedCallers = new ForwardedCallers(context.admission().memory());
     this.parkedCalls = new ParkedCalls(this::refuseCall);
-    this.routeWatches = new RouteWatches(context.admission().scheduler(), map);
+    this.routeWatches = new RouteWatches(context.admission().scheduler(), map, mapRequests);
     this.hotKeys = new HotKeyDetector(context, map, self.nodeId());
     this.traffic = new TrafficSampler(map.getPartitionCount(), context.loop().getNanos());
     this.timer = new CallTimer(context, replicas);
@@ -211,6 +211,7 @@ final class ClientGateway implements Acceptor.Service {
 
   void handleMapUpdate(MapUpdate update) {
     mapRequests.answerRequests();
+    routeWatches.handleSiteChange();
     update.configs().forEach(config -> routeWatches.handleConfigChange(config.partition()));
     update.configs().forEach(config -> parkedCalls.resumeCalls(config.partition()));
     if (map.getMode().site().isPassive()) {
@@ -224,6 +225,7 @@ final class ClientGateway implements Acceptor.Service {
     timer.handleTick(nowNanos);
     queues.handleTick(nowNanos);
     forwardedCallers.handleTick();
+    mapRequests.handleTick();
     primaryReader.handleTick(nowNanos);
     grantChecks.handleTick(nowNanos);
     parkedCalls.refuseExpiredCalls(nowNanos);

@@ -1,19 +1,25 @@
 package io.tenure.core.node;
 
 import io.tenure.protocol.ErrorCode;
+import io.tenure.protocol.LeaseIds;
+import io.tenure.protocol.Limits;
 import io.tenure.protocol.map.ClusterMode;
+import io.tenure.protocol.map.SiteState;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Result;
 import org.jspecify.annotations.Nullable;
 
-/** Refuses the operations that need a higher feature level than the cluster has. */
+/**
+ * Refuses the operations that need a higher feature level or a longer lease than the cluster
+ * allows.
+ */
 final class FeatureGate {
   private FeatureGate() {}
 
   static @Nullable Result findRefusal(ClusterMode mode, Operation operation) {
     if (mode.hasLevel3()) {
-      return null;
+      return findLeaseRefusal(mode.site(), operation);
     }
     if (mode.featureLevel() < ClusterMode.INCREMENT_LEVEL
         && operation.hasPart(Mutation.Increment.class::isInstance)) {
@@ -30,6 +36,30 @@ final class FeatureGate {
             ("%s needs feature level 3, and the cluster has level %d; upgrade every server, then"
                     + " run `tenure upgrade finalize`")
                 .formatted(feature, mode.featureLevel()));
+  }
+
+  private static @Nullable Result findLeaseRefusal(SiteState site, Operation operation) {
+    long maxPeriodMillis = site.maxLeasePeriodMillis();
+    if (maxPeriodMillis == Limits.MAX_LEASE_MILLIS
+        || site.isPassive()
+        || !operation.hasPart(part -> getLeasePeriodMillis(part) > maxPeriodMillis)) {
+      return null;
+    }
+    return new Result.Failure(
+        ErrorCode.INVALID_ARGUMENT,
+        "the lease period exceeds the cluster's max_lease_period of %d ms"
+            .formatted(maxPeriodMillis));
+  }
+
+  /** Returns the period of the lease that {@code operation} creates, or 0. */
+  private static long getLeasePeriodMillis(Operation operation) {
+    return switch (operation) {
+      case Operation.GrantLease grant -> grant.periodMillis();
+      case Operation.ClaimNext claim -> claim.periodMillis();
+      case Mutation.Acquire acquire when acquire.leaseId() == LeaseIds.NONE ->
+          acquire.periodMillis();
+      default -> 0;
+    };
   }
 
   private static @Nullable String findLevel3Feature(Operation operation) {

@@ -28,10 +28,12 @@ final class RouteWatches {
   private final LoopScheduler.Job sender;
 
   private final ClusterMap map;
+  private final MapRequests mapRequests;
   private final Map<Integer, Map<Connection, ChargedWatch>> watchesByPartition = new TreeMap<>();
   private final SequencedMap<Watcher, RouteNotice> unsentNotices = new LinkedHashMap<>();
 
-  RouteWatches(LoopScheduler scheduler, ClusterMap map) {
+  RouteWatches(LoopScheduler scheduler, ClusterMap map, MapRequests mapRequests) {
+    this.mapRequests = mapRequests;
     this.sender = scheduler.createJob(WorkClass.CALLS, this::sendNotice);
     this.map = map;
   }
@@ -41,6 +43,8 @@ final class RouteWatches {
     RouteNotice notice = watch.findNotice(map);
     if (notice != null) {
       connection.send(notice);
+    } else if (map.getMode().site().isPassive()) {
+      mapRequests.awaitNextTerm(connection, watch);
     } else if (account.tryCharge(WATCH_BYTES)) {
       releaseWatch(
           watchesByPartition
@@ -62,6 +66,20 @@ final class RouteWatches {
   private static void releaseWatch(@Nullable ChargedWatch watch) {
     if (watch != null) {
       watch.account.release(WATCH_BYTES);
+    }
+  }
+
+  /** The next primaries of a site that has become passive are those of the other site. */
+  void handleSiteChange() {
+    if (map.getMode().site().isPassive()) {
+      for (Map<Connection, ChargedWatch> watches : watchesByPartition.values()) {
+        watches.forEach(
+            (connection, charged) -> {
+              releaseWatch(charged);
+              mapRequests.awaitNextTerm(connection, charged.watch);
+            });
+      }
+      watchesByPartition.clear();
     }
   }
 

@@ -27,7 +27,8 @@ final class MapCache {
   }
 
   boolean isNewer(MapRequest request) {
-    return map.getVersion() > request.knownVersion();
+    // A node of a passive site has a map that serves no call.
+    return map.getVersion() > request.knownVersion() && !map.getMode().site().isPassive();
   }
 
   /** Answers on {@code connection} once the map is newer and the session has memory for it. */

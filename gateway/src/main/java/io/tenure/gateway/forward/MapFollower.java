@@ -16,6 +16,7 @@ import io.tenure.protocol.map.ClusterMap;
 import io.tenure.protocol.map.MapRequest;
 import io.tenure.protocol.map.MapUpdate;
 import io.tenure.protocol.map.NodeInfo;
+import io.tenure.protocol.map.SiteState;
 import io.tenure.protocol.request.AdminMessage;
 import io.tenure.runtime.Address;
 import io.tenure.runtime.ByteReader;
@@ -54,6 +55,7 @@ final class MapFollower {
   private final NodeConnections nodes;
   private final List<Address> endpoints;
   private final BiConsumer<UUID, ClusterMap> listener;
+  private final OtherSitePoll otherSitePoll;
   private @Nullable ClusterMap map;
   private @Nullable Supplier<GatewayReport> reportSupplier;
   private Consumer<Revocations> revocationListener = _ -> {};
@@ -73,6 +75,7 @@ final class MapFollower {
     this.nodes = nodes;
     this.endpoints = endpoints;
     this.listener = listener;
+    this.otherSitePoll = new OtherSitePoll(nodes, this::applyUpdate);
     this.endpointIndex = loop.getRandom().nextInt(endpoints.size());
   }
 
@@ -98,6 +101,9 @@ final class MapFollower {
   void startPoll() {
     Connection connection = openPoll(selectNode());
     unacceptedPollCount++;
+    if (map != null) {
+      otherSitePoll.restartPoll(map);
+    }
     if (heardIsolatedNode && map != null) {
       nodes.setIsolated(unacceptedPollCount > MAX_FAILED_POLLS);
       map.getNodes().stream()
@@ -135,6 +141,22 @@ final class MapFollower {
       return null;
     }
     return unacceptedPollCount == 0 ? nodes.selectAnyConnection(map) : nodes.selectConnection(map);
+  }
+
+  private void applyUpdate(MapUpdate update) {
+    ClusterMap current = Objects.requireNonNull(map);
+    long previousVersion = current.getVersion();
+    if (!current.applyUpdate(update)) {
+      return;
+    }
+    if (previousVersion > 0
+        && SiteState.getTermOf(previousVersion) != SiteState.getTermOf(update.version())) {
+      LOG.info("Following the site of term {}", SiteState.getTermOf(update.version()));
+      heardIsolatedNode = false;
+      unacceptedPollCount = 0;
+      nodes.leaveSite();
+    }
+    listener.accept(nodes.getClusterId(), current);
   }
 
   private final class Poll implements ConnectionHandler {
@@ -194,9 +216,7 @@ final class MapFollower {
         recordFailure("the endpoints belong to different clusters");
         return;
       }
-      if (map.applyUpdate(update)) {
-        listener.accept(clusterId, map);
-      }
+      applyUpdate(update);
       Objects.requireNonNull(connection).send(new MapRequest(map.getVersion()));
     }
 

@@ -137,6 +137,19 @@ final class NodeConnections {
     return connectionsByIndex.stream().filter(Objects::nonNull);
   }
 
+  /** Closes every connection, because the node ids now belong to the other site. */
+  void leaveSite() {
+    List<NodeConnection> connections = streamConnections().toList();
+    connectionsByIndex.clear();
+    silentTicks = 0;
+    isolated = false;
+    loop.execute(
+        () ->
+            connections.forEach(
+                connection ->
+                    connection.closeConnection(CloseReason.RESET, "the other site is active")));
+  }
+
   void setCutOffListener(Runnable listener) {
     cutOffListener = listener;
   }

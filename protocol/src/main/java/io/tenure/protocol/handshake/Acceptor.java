@@ -7,6 +7,7 @@ import io.tenure.protocol.access.AuditLog;
 import io.tenure.protocol.access.Principal;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.PartitionConfig;
+import io.tenure.protocol.map.SiteState;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.CloseReason;
 import io.tenure.runtime.Connection;
@@ -64,6 +65,7 @@ public final class Acceptor {
   private final ConnectionTable channels;
   private UUID clusterId;
   private Member identity = Member.NONE;
+  private Member channelIdentity = Member.NONE;
   private BooleanSupplier isolationCheck = () -> false;
 
   /** Creates an acceptor. A process that has no cluster yet passes {@link Hello#ANY_CLUSTER}. */
@@ -96,7 +98,17 @@ public final class Acceptor {
   }
 
   public void setIdentity(Member identity) {
+    setIdentity(identity, 0);
+  }
+
+  /**
+   * Sets the node's identity. On channels its incarnation includes {@code siteTerm}, so that a
+   * clock sample of the other site's node with the same id starts no session here.
+   */
+  public void setIdentity(Member identity, long siteTerm) {
     this.identity = identity;
+    channelIdentity =
+        new Member(identity.nodeId(), SiteState.getFirstNumber(siteTerm) + identity.incarnation());
   }
 
   /** Sets the source of {@link Welcome#isolated} for clients. */
@@ -125,7 +137,7 @@ public final class Acceptor {
       Connection channel, Member target, long features) {
     Service service = services.get(Role.CLIENT);
     if (service == null
-        || !target.equals(identity)
+        || !target.equals(channelIdentity)
         || !Principal.getPeer(channel).canConnectAs(Role.CLIENT)
         || service.findRefusal() != null) {
       return null;
@@ -217,7 +229,9 @@ public final class Acceptor {
       connection.send(
           new Welcome(
               clusterId,
-              identity,
+              hello.role() == Role.GATEWAY || connection instanceof VirtualConnection
+                  ? channelIdentity
+                  : identity,
               loop.getNanos(),
               agreed.maxVersion(),
               agreed.features(),

@@ -84,6 +84,9 @@ public final class ClusterMap {
     if (update.version() <= version || update.baseVersion() > version) {
       return false;
     }
+    if (update.baseVersion() == 0) {
+      nodesById.clear(); // The other site's map has other nodes.
+    }
     version = update.version();
     mode = update.mode();
     for (NodeInfo node : update.nodes()) {
@@ -99,9 +102,9 @@ public final class ClusterMap {
 
   /** Returns the update that brings a map at {@code knownVersion} to this one. */
   public MapUpdate createUpdate(long knownVersion) {
-    // A version of another term may be the other site's.
+    // A version of an earlier term may be the other site's.
     long baseVersion =
-        SiteState.getTermOf(knownVersion) == SiteState.getTermOf(version) ? knownVersion : 0;
+        knownVersion > SiteState.getFirstNumber(SiteState.getTermOf(version)) ? knownVersion : 0;
     List<NodeInfo> changedNodes =
         nodesById.values().stream()
             .filter(node -> nodeVersions.getOrDefault(node.id(), version) > baseVersion)

@@ -17,6 +17,10 @@ public final class MapUpdateCache {
     this.map = map;
   }
 
+  public long getVersion() {
+    return map.getVersion();
+  }
+
   public EncodedUpdate getUpdate(long baseVersion) {
     return getUpdate(new MapRequest(baseVersion));
   }

@@ -2,21 +2,38 @@ package io.tenure.protocol.map;
 
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.Limits;
+import io.tenure.runtime.Address;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
+import io.tenure.runtime.Extensions;
 import io.tenure.runtime.MalformedDataException;
 import io.tenure.runtime.Message;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
  * What a client needs of a {@link MapUpdate}. It is a fraction of the size, and its routes are read
  * without an allocation, because thousands of clients fetch it when they start.
+ *
+ * @param standbyEndpoints nodes of the other site, which tell of its promotion
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record RouteUpdate(
-    long baseVersion, long version, int partitionCount, List<NodeInfo> nodes, byte[] routes)
+    long baseVersion,
+    long version,
+    int partitionCount,
+    List<NodeInfo> nodes,
+    byte[] routes,
+    List<Address> standbyEndpoints)
     implements Message {
+  private static final int STANDBY_TAG = 95;
+
+  public RouteUpdate(
+      long baseVersion, long version, int partitionCount, List<NodeInfo> nodes, byte[] routes) {
+    this(baseVersion, version, partitionCount, nodes, routes, List.of());
+  }
+
   /** Receives the route of one partition. A missing node is {@link PartitionConfig#NO_NODE}. */
   public interface RouteVisitor {
     /** {@code recoveryIndex} is the index after which a forced recovery continued, or 0. */
@@ -46,7 +63,8 @@ public record RouteUpdate(
         update.version(),
         update.partitionCount(),
         update.nodes(),
-        writer.toByteArray());
+        writer.toByteArray(),
+        update.mode().site().peerEndpoints());
   }
 
   /** Passes the route of {@code config}, whose secondaries are in-sync members if it has enough. */
@@ -97,6 +115,11 @@ public record RouteUpdate(
     writer.writeVarInt(partitionCount);
     writer.writeStructures(nodes, NodeInfo::encode);
     writer.writeBytes(routes);
+    Extensions.writeValue(
+        writer,
+        STANDBY_TAG,
+        standbyEndpoints.isEmpty() ? null : standbyEndpoints,
+        SiteState::encodeAddresses);
   }
 
   public static RouteUpdate decode(ByteReader reader) {
@@ -106,7 +129,10 @@ public record RouteUpdate(
             reader.readVarLong(),
             reader.readVarInt(),
             reader.readStructures(NodeInfo::decode),
-            reader.readBytes());
+            reader.readBytes(),
+            Objects.requireNonNullElse(
+                Extensions.decode(reader).findValue(STANDBY_TAG, SiteState::decodeAddresses),
+                List.of()));
     if (update.partitionCount < 1 || update.partitionCount > Limits.MAX_PARTITIONS) {
       throw new MalformedDataException(
           "partitionCount is %d; the limit is 1 to %d"

@@ -32,7 +32,7 @@ public record RouteWatch(int partition, long primaryEpoch) implements Message {
     return new RouteWatch(reader.readVarInt(), reader.readVarLong());
   }
 
-  /** Returns the answer, or null if {@code map} has no newer primary. */
+  /** Returns the answer, or null if {@code map} has no newer primary that serves calls. */
   public @Nullable RouteNotice findNotice(ClusterMap map) {
     if (partition >= map.getPartitionCount()) {
       throw new MalformedDataException(
@@ -40,7 +40,9 @@ public record RouteWatch(int partition, long primaryEpoch) implements Message {
               .formatted(partition, map.getPartitionCount()));
     }
     PartitionConfig config = map.findConfig(partition);
-    return config != null && config.primaryEpoch() > primaryEpoch
+    return config != null
+            && config.primaryEpoch() > primaryEpoch
+            && !map.getMode().site().isPassive()
         ? new RouteNotice(config, map.getNode(config.primary().nodeId()))
         : null;
   }

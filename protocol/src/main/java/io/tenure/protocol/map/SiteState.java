@@ -4,6 +4,7 @@ import io.tenure.protocol.Limits;
 import io.tenure.runtime.Address;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
+import io.tenure.runtime.MalformedDataException;
 import java.util.List;
 
 /**
@@ -90,8 +91,20 @@ public record SiteState(
     writer.writeBoolean(forced);
     writer.writeBoolean(grantsWithheld);
     writer.writeVarLong(holdoffMillis);
-    writer.writeList(peerEndpoints, (address, target) -> target.writeString(address.toString()));
+    encodeAddresses(peerEndpoints, writer);
     writer.writeVarLong(closureRound);
+  }
+
+  static void encodeAddresses(List<Address> addresses, ByteWriter writer) {
+    writer.writeList(addresses, (address, target) -> target.writeString(address.toString()));
+  }
+
+  static List<Address> decodeAddresses(ByteReader reader) {
+    try {
+      return reader.readList(source -> Address.parse(source.readString()));
+    } catch (IllegalArgumentException exception) {
+      throw new MalformedDataException("a site's endpoint is invalid: " + exception.getMessage());
+    }
   }
 
   static SiteState decode(ByteReader reader) {
@@ -105,7 +118,7 @@ public record SiteState(
         reader.readBoolean(),
         reader.readBoolean(),
         reader.readVarLong(),
-        reader.readList(source -> Address.parse(source.readString())),
+        decodeAddresses(reader),
         reader.readVarLong());
   }
 }

@@ -3,6 +3,7 @@ package io.tenure.client.internal.call;
 import io.tenure.client.internal.link.Backoff;
 import io.tenure.client.internal.link.Call;
 import io.tenure.client.internal.link.ClientLoad;
+import io.tenure.client.internal.link.Link;
 import io.tenure.client.internal.link.NodeLink;
 import io.tenure.client.internal.link.NodeLinks;
 import io.tenure.client.internal.link.PushListener;
@@ -234,13 +235,20 @@ final class CallDispatcher implements ClientLoad {
     if (update.version() > routes.getVersion()) {
       update.nodes().stream().filter(node -> !node.up()).forEach(node -> links.markDown(node.id()));
     }
+    long previousTerm = routes.getTerm();
     routes.applyUpdate(update);
+    if (routes.getTerm() != previousTerm) {
+      watcher.leaveSite();
+      listStreamLinks().forEach(NodeLinks::leaveSite);
+    }
     routesChanged = true;
     rerouteCalls();
   }
 
-  void handleRouteNotice(RouteNotice notice) {
-    if (routes.applyNotice(notice)) {
+  void handleRouteNotice(Link link, RouteNotice notice) {
+    if (routes.isOfLaterTerm(notice.config())) {
+      watcher.fetchNextTerm(link, loop.getNanos());
+    } else if (routes.applyNotice(notice)) {
       links.getSearchTokens().recordRecovery();
       watcher.scheduleRefresh();
       deferReroute();

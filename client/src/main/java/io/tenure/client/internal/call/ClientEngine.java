@@ -457,8 +457,8 @@ public final class ClientEngine {
     }
 
     @Override
-    public void onRouteNotice(RouteNotice notice) {
-      getDispatcher().handleRouteNotice(notice);
+    public void onRouteNotice(Link link, RouteNotice notice) {
+      getDispatcher().handleRouteNotice(link, notice);
     }
 
     @Override

@@ -104,7 +104,9 @@ final class ResponseHandler {
     if (routes.applyRedirect(redirect.config())) {
       dispatcher.deferReroute();
     }
-    if (redirect.mapVersion() > routes.getVersion()) {
+    if (routes.isOfLaterTerm(redirect.config())) {
+      dispatcher.getWatcher().fetchNextTerm(link, nowNanos);
+    } else if (redirect.mapVersion() > routes.getVersion()) {
       dispatcher.getWatcher().scheduleRefresh();
     }
     if (awaited) {

@@ -51,6 +51,9 @@ final class NodeStream implements ConnectionHandler {
   /** The gateway of the last connection, or null for a direct client. */
   private @Nullable Link gateway;
 
+  /** The term of the site to which the last connection went. */
+  private long term;
+
   private boolean failed;
   private boolean welcomed;
 
@@ -79,6 +82,7 @@ final class NodeStream implements ConnectionHandler {
     failed &= Objects.equals(gateway, currentGateway);
     if (connection == null && (!failed || silentTicks >= RECONNECT_DELAY_TICKS)) {
       gateway = currentGateway;
+      term = engine.getClient().getRoutes().getTerm();
       // Such attempts alternate with direct ones, since the forwarder may be what fails.
       forwarded =
           !forwarded
@@ -103,6 +107,11 @@ final class NodeStream implements ConnectionHandler {
 
   /** Called on each tick during which the engine reads. */
   void checkTimeouts() {
+    if (term != engine.getClient().getRoutes().getTerm()) {
+      term = engine.getClient().getRoutes().getTerm();
+      unreachableTicks = 0;
+      failConnection(null);
+    }
     silentTicks = Math.min(silentTicks + 1, SilenceTimeout.MAX_TICKS);
     unreachableTicks =
         isUnreachable() ? Math.min(unreachableTicks + 1, SilenceTimeout.MAX_TICKS) : 0;

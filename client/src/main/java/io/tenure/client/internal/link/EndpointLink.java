@@ -125,7 +125,7 @@ public final class EndpointLink extends Link {
       RouteNotice notice = RouteNotice.decode(body);
       if (watchesByPartition.containsKey(notice.config().partition())) {
         watchesByPartition.remove(notice.config().partition());
-        pool.getListener().onRouteNotice(notice);
+        pool.getListener().onRouteNotice(this, notice);
       }
     } else if (type == FrameTypes.NODE_CLOCKS) {
       pool.getOnDemandLinks().addSamples(NodeClocks.decode(body));

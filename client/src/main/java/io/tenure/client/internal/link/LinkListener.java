@@ -22,7 +22,7 @@ public interface LinkListener {
 
   void onMapUpdate(Link link, RouteUpdate update);
 
-  void onRouteNotice(RouteNotice notice);
+  void onRouteNotice(Link link, RouteNotice notice);
 
   void onRelayHint(RelayHint hint);
 

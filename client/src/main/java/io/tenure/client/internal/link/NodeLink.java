@@ -392,7 +392,7 @@ public final class NodeLink extends Link {
         RouteNotice notice = RouteNotice.decode(body);
         if (watchesByPartition.containsKey(notice.config().partition())) {
           watchesByPartition.remove(notice.config().partition());
-          pool.getListener().onRouteNotice(notice);
+          pool.getListener().onRouteNotice(this, notice);
         }
       }
       case FrameTypes.CHANNEL_REJECTION -> handleRejection();

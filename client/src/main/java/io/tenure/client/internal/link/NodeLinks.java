@@ -389,6 +389,22 @@ public final class NodeLinks {
     endpointLinks.clear();
   }
 
+  /** Replaces the links to nodes, with their failures, because the other site has become active. */
+  public void leaveSite() {
+    List<NodeLink> links = streamNodeLinks().toList();
+    linksByNodeId = new NodeLink[0];
+    GatewayConnector previousForwarder = forwarder;
+    forwarder = null;
+    // Deferred, because the disconnection dispatches calls.
+    loop.defer(
+        () -> {
+          links.forEach(Link::closeConnection);
+          if (previousForwarder != null) {
+            previousForwarder.close();
+          }
+        });
+  }
+
   public void closeLinks() {
     closed = true;
     retainedLinks.clear();

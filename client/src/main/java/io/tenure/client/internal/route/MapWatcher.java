@@ -149,7 +149,8 @@ public final class MapWatcher {
   /** Selects a random address, and none a second time until all have been tried. */
   private Link selectFallback(long nowNanos) {
     List<Address> candidates =
-        Stream.concat(links.getEndpoints().stream(), routes.getAddresses().stream())
+        Stream.of(links.getEndpoints(), routes.getAddresses(), routes.getStandbyEndpoints())
+            .flatMap(List::stream)
             .distinct()
             .collect(Collectors.toCollection(ArrayList::new));
     if (triedFallbacks.containsAll(candidates)) {
@@ -184,6 +185,20 @@ public final class MapWatcher {
   public void refreshMap(long nowNanos) {
     fallbackPolled = false;
     watchAnyNode(nowNanos);
+  }
+
+  /** Fetches the map at once from {@code link}, which has named a configuration of a later term. */
+  public void fetchNextTerm(Link link, long nowNanos) {
+    Link gateway = links.findGatewayLink();
+    (gateway == null ? link : gateway).requestMap(routes.getVersion(), nowNanos);
+  }
+
+  /** Forgets the links of the site that the client has left. */
+  public void leaveSite() {
+    fallbackLink = null;
+    refreshLink = null;
+    polledLinks.clear();
+    watchedLinks.clear();
   }
 
   /** Fetches one delta soon, which saves a redirect for every other partition that has moved. */

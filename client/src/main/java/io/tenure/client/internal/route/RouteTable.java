@@ -4,6 +4,7 @@ import io.tenure.protocol.map.NodeInfo;
 import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.protocol.map.RouteNotice;
 import io.tenure.protocol.map.RouteUpdate;
+import io.tenure.protocol.map.SiteState;
 import io.tenure.runtime.Address;
 import io.tenure.runtime.MalformedDataException;
 import java.util.Arrays;
@@ -40,6 +41,7 @@ public final class RouteTable {
   private final BitSet downNodeIds = new BitSet(0);
 
   private long version;
+  private List<Address> standbyEndpoints = List.of();
 
   /** Has only the partitions that have had a forced recovery. */
   private final Map<Integer, Long> recoveryIndexes = new HashMap<>();
@@ -55,6 +57,20 @@ public final class RouteTable {
 
   public long getVersion() {
     return version;
+  }
+
+  /** Returns the term of the site that these routes lead to. */
+  public long getTerm() {
+    return SiteState.getTermOf(version);
+  }
+
+  /** Returns whether {@code config} may be the other site's, so that it needs that site's map. */
+  public boolean isOfLaterTerm(PartitionConfig config) {
+    return SiteState.getTermOf(config.primaryEpoch()) > getTerm();
+  }
+
+  List<Address> getStandbyEndpoints() {
+    return standbyEndpoints;
   }
 
   /**
@@ -117,7 +133,14 @@ public final class RouteTable {
     if (update.version() <= version || update.baseVersion() > version) {
       return;
     }
+    if (SiteState.getTermOf(update.version()) != getTerm()) {
+      addresses = new Address[0];
+      addressIncarnations = new int[0];
+      restartedNodeIds.clear();
+      downNodeIds.clear();
+    }
     version = update.version();
+    standbyEndpoints = update.standbyEndpoints();
     update.nodes().forEach(this::storeAddress);
     update.visitRoutes(this::storeRoute);
   }
@@ -125,6 +148,7 @@ public final class RouteTable {
   /** Applies {@code config} and returns true if it has a new primary epoch. */
   public boolean applyRedirect(PartitionConfig config) {
     if (config.partition() >= primaries.length
+        || isOfLaterTerm(config)
         || config.primaryEpoch() <= getPrimaryEpoch(config.partition())) {
       return false;
     }
@@ -139,6 +163,9 @@ public final class RouteTable {
 
   /** Applies {@code notice} and returns true if it has a new primary epoch or address. */
   public boolean applyNotice(RouteNotice notice) {
+    if (SiteState.getTermOf(notice.config().primaryEpoch()) != getTerm()) {
+      return false;
+    }
     NodeInfo primary = notice.primary();
     Address oldAddress = findAddress(primary.id());
     boolean newEpoch = applyRedirect(notice.config());

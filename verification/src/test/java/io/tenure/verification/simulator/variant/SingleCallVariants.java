@@ -100,7 +100,7 @@ final class SingleCallVariants {
                 "ChannelStartTest.rejectsACallWithTheClockOfAnEarlierIncarnation")
             .replaceSource(
                 "protocol.handshake.Acceptor",
-                "!target.equals(identity)",
+                "!target.equals(channelIdentity)",
                 "target.nodeId() != identity.nodeId()"),
         new BrokenVariant(
                 "A start keeps the principal of a revoked credential",
