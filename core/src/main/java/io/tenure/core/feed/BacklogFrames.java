@@ -32,6 +32,9 @@ final class BacklogFrames {
     /** An upper bound until the read has finished. */
     long lastIndex;
 
+    /** The {@link Subscription#queuedMicros} at {@code lastIndex}. */
+    long lastMicros;
+
     /** Empty until the records are encoded. */
     List<OutputFrame> frames = List.of();
 

@@ -7,6 +7,7 @@ import io.tenure.core.admission.WorkClass;
 import io.tenure.core.store.LogStore;
 import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.log.LogRecord;
+import io.tenure.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -18,8 +19,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Brings subscriptions to the live path by reading the log, round-robin over each stream's
- * partitions, in the background share of the event loop.
+ * Brings subscriptions to the live path by reading the log, oldest records first, in the background
+ * share of the event loop.
  */
 final class BacklogReader {
   // Reads are limited by their expected size, so that many short gaps are read concurrently.
@@ -31,6 +32,10 @@ final class BacklogReader {
   /** Bounds how far ahead of a pending read another reader waits for it. */
   private static final int MAX_CHUNK_RECORDS = 8192;
 
+  /** A stream that lacks less than this, as after a failover, does not wait for turns. */
+  private static final long MAX_SHORT_BACKLOG_BYTES = 4 << 20;
+
+  private final EventLoop loop;
   private final Counters counters;
   private final CommittedLogs logs;
   private final LogStore store;
@@ -54,6 +59,10 @@ final class BacklogReader {
   /** A decaying maximum of the mean record size of each read. */
   private int expectedRecordBytes = MIN_READ_BYTES;
 
+  // Decaying sums over the reads.
+  private double recentReadBytes;
+  private double recentReadRecordCount;
+
   BacklogReader(
       NodeContext context,
       CommittedLogs logs,
@@ -66,6 +75,7 @@ final class BacklogReader {
     this.job =
         context.admission().scheduler().createJob(WorkClass.BACKGROUND, this::serveNextStream);
     this.turns = new BacklogTurns(context, job::wake);
+    this.loop = context.loop();
     this.counters = context.counters();
     this.logs = logs;
     this.store = store;
@@ -107,11 +117,27 @@ final class BacklogReader {
       if (subscription.isUnbounded() && subscription.queuedIndex > feed.getPublishedIndex(logs)) {
         cache.retainRecords(feed);
       }
+      chargeCachedRecords(subscription);
       waiting.add(subscription);
     } else {
       return false;
     }
     return true;
+  }
+
+  /** Charges them before they are sent, or one read would let all readers join without a limit. */
+  private void chargeCachedRecords(Subscription subscription) {
+    long publishedIndex = subscription.feed.getPublishedIndex(logs);
+    long recordCount =
+        publishedIndex - Math.max(subscription.queuedIndex, subscription.chargedIndex);
+    if (recordCount > 0 && !subscription.stream.getFilter().selectsNames()) {
+      subscription.chargedIndex = publishedIndex;
+      turns.chargeSend(Math.min(estimateBytes(recordCount), RecordCache.MAX_PARTITION_BYTES));
+    }
+  }
+
+  private long estimateBytes(long recordCount) {
+    return (long) ((double) recordCount * recentReadBytes / Math.max(1, recentReadRecordCount));
   }
 
   /**
@@ -143,16 +169,10 @@ final class BacklogReader {
   }
 
   /** Notes new records of {@code feed}, which the readers that are behind in it must also pass. */
-  void noteGrowth(PartitionFeed feed, List<LogRecord> records) {
-    int behindCount = feed.subscriptions.size() - feed.liveCount;
-    if (behindCount > 0) {
-      turns.addGrowth(records.stream().mapToLong(LogRecord::getSize).sum(), behindCount);
-    }
+  void noteGrowth(PartitionFeed feed, long byteCount) {
+    turns.addGrowth(feed, byteCount);
   }
 
-  /**
-   * A short gap, as after a failover, is served at once. A long one waits for its stream's turn.
-   */
   private boolean serveNextStream() {
     if (pendingReadBytes >= MAX_PENDING_BYTES_PER_NODE) {
       return false;
@@ -162,14 +182,12 @@ final class BacklogReader {
     if (stream == null || !canRead(stream)) {
       return stream != null;
     }
+    if (!hasTurn && estimateBytes(stream.backlogRecordCount) > MAX_SHORT_BACKLOG_BYTES) {
+      turns.addStream(stream);
+      return true;
+    }
     Subscription subscription = stream.backlog.removeFirst();
     if (!tryAdvanceWithoutRead(subscription)) {
-      if (!hasTurn
-          && estimateReadBytes(subscription, getReadLimit(subscription)) == MAX_READ_BYTES) {
-        stream.backlog.addFirst(subscription);
-        turns.addStream(stream);
-        return true;
-      }
       serveSubscription(subscription);
     }
     readyStreams.add(stream);
@@ -211,9 +229,9 @@ final class BacklogReader {
     if (chunk != null && chunk.frames.isEmpty()) {
       chunk.waiters.add(subscription);
     } else if (chunk != null && chunk.afterIndex == subscription.queuedIndex) {
-      subscription.advanceTo(chunk.lastIndex);
-      turns.chargeSend(chunk.byteCount);
-      subscription.stream.backlog.addFirst(subscription);
+      subscription.advanceTo(chunk.lastIndex, chunk.lastMicros);
+      chunk.frames.forEach(frame -> turns.chargeSend(frame.plainBytes));
+      subscription.stream.backlog.add(subscription);
       chunk.frames.forEach(subscription.stream::addEncodedFrame);
       // The frames count as a read, which bounds the bytes that one iteration copies to sockets.
       reserveBytes(subscription.stream, chunk.byteCount);
@@ -270,12 +288,13 @@ final class BacklogReader {
           if (!sentFrames.isEmpty()) {
             if (chunk != null) {
               chunk.lastIndex = subscription.queuedIndex;
+              chunk.lastMicros = subscription.queuedMicros;
             }
             catchUp(subscription);
           }
           encoder.awaitEncoded(
               () -> {
-                sentFrames.forEach(frame -> turns.chargeSend(frame.payloadBytes));
+                sentFrames.forEach(frame -> turns.chargeSend(frame.plainBytes));
                 if (chunk != null) {
                   completeChunk(chunk, sentFrames);
                 }
@@ -312,10 +331,14 @@ final class BacklogReader {
     }
     int storedBytes = stored.stream().mapToInt(LogRecord::getSize).sum();
     turns.chargeRead(storedBytes);
+    recentReadBytes += storedBytes - recentReadBytes / 16;
+    recentReadRecordCount += stored.size() - recentReadRecordCount / 16;
     expectedRecordBytes =
         Math.max(storedBytes / stored.size(), expectedRecordBytes - expectedRecordBytes / 8);
     List<LogRecord> records = new ArrayList<>(stored);
-    subscription.advanceTo(stored.getLast().getIndex());
+    subscription.advanceTo(
+        stored.getLast().getIndex(), feed.toLoopMicros(stored.getLast(), logs, loop));
+
     if (isBacklogCached(subscription)) {
       records.addAll(cache.copyRecordsAfter(feed, subscription.queuedIndex));
       subscription.queuedIndex = records.getLast().getIndex();

@@ -13,36 +13,47 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides which of the readers that are far behind is served next, and when.
  *
- * <p>The reader that is furthest behind goes first, so it reaches the others, and they share its
- * reads from there. With equal turns, enough scattered readers each get less than the log's growth.
+ * <p>The oldest missing record of all readers goes first. So the reader that is furthest behind
+ * reaches the others, and from there they stay together and share each read. See
+ * journal/feed-catch-up.md.
  */
 final class BacklogTurns {
   /**
-   * One turn in this many goes to the reader that is least behind, so that a day's backlog cannot
-   * hold it up.
+   * One turn in this many goes to the readers that are least behind, so that a day's backlog cannot
+   * hold them up.
    */
   private static final int NEAREST_TURN_INTERVAL = 4;
 
-  // The share of the disk's token bucket that a byte takes. Stored history is compressed about 2:1.
+  /** The readers that are least behind have at most this multiple of the least lag. */
+  private static final int NEAREST_LAG_FACTOR = 2;
+
+  // The share of the disk's token bucket that an uncompressed byte takes.
   private static final double READ_WEIGHT = 0.5;
-  private static final double SEND_WEIGHT = 0.25;
+  private static final double SEND_WEIGHT = 0.125;
 
   /**
-   * Readers that are behind may cause this multiple of their live traffic without tokens, so they
-   * always gain.
+   * Without tokens, the feed may cost this multiple of what it would cost if all readers were
+   * caught up. So readers always gain, and a busy node keeps time for its other work.
    */
-  private static final double GROWTH_FACTOR = 1.5;
+  private static final double GROWTH_FACTOR = 1.6;
 
+  /** Bounds the allowance in both directions. */
   private static final long MAX_ALLOWANCE_BYTES = 16 << 20;
 
   /** Backlog frames wait while the thread that writes the sockets is this far behind. */
   private static final long MAX_OFFLOAD_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
+  private static final Comparator<FeedStream> OLDEST_FIRST =
+      Comparator.comparing(stream -> stream.backlog.first(), Subscription.OLDEST_FIRST);
+
   private final EventLoop loop;
   private final DiskBucket bucket;
   private final Runnable onDue;
   private final Set<FeedStream> streams = new LinkedHashSet<>();
+
+  /** Also what takes tokens is subtracted, so the rate is the higher of the two, not their sum. */
   private long allowanceBytes;
+
   private long turnCount;
   private boolean timerPending;
 
@@ -59,6 +70,7 @@ final class BacklogTurns {
 
   /** Returns null if no stream waits, or its turn is not due yet. */
   @Nullable FeedStream takeStream() {
+    streams.removeIf(stream -> stream.backlog.isEmpty());
     if (streams.isEmpty()) {
       return null;
     }
@@ -72,14 +84,27 @@ final class BacklogTurns {
       scheduleTimer(delayNanos);
       return null;
     }
-    Comparator<FeedStream> byBacklog =
-        Comparator.comparingLong(stream -> stream.backlogRecordCount);
     FeedStream next =
         ++turnCount % NEAREST_TURN_INTERVAL == 0
-            ? Collections.min(streams, byBacklog)
-            : Collections.max(streams, byBacklog);
+            ? selectAmongNearest()
+            : Collections.min(streams, OLDEST_FIRST);
     streams.remove(next);
     return next;
+  }
+
+  /** The single nearest reader would leave the others behind, and then read the log alone. */
+  private FeedStream selectAmongNearest() {
+    FeedStream selected = Collections.max(streams, OLDEST_FIRST);
+    long newestMicros = selected.backlog.first().queuedMicros;
+    long lagMicros = Math.max(0, TimeUnit.NANOSECONDS.toMicros(loop.getNanos()) - newestMicros);
+    long oldestMicros = newestMicros - (NEAREST_LAG_FACTOR - 1) * lagMicros;
+    for (FeedStream stream : streams) {
+      if (stream.backlog.first().queuedMicros >= oldestMicros
+          && OLDEST_FIRST.compare(stream, selected) < 0) {
+        selected = stream;
+      }
+    }
+    return selected;
   }
 
   private void scheduleTimer(long delayNanos) {
@@ -94,30 +119,31 @@ final class BacklogTurns {
     }
   }
 
-  /**
-   * Notes that a partition has grown by {@code byteCount}, while {@code readerCount} readers are
-   * behind in it.
-   */
-  void addGrowth(long byteCount, int readerCount) {
-    double weight = GROWTH_FACTOR * (READ_WEIGHT + SEND_WEIGHT * readerCount);
+  /** Notes that {@code feed} has grown by {@code byteCount}. */
+  void addGrowth(PartitionFeed feed, long byteCount) {
+    double weight =
+        GROWTH_FACTOR * (READ_WEIGHT + SEND_WEIGHT * feed.subscriptions.size())
+            - (feed.liveCount > 0 ? READ_WEIGHT + SEND_WEIGHT * feed.liveCount : 0);
     allowanceBytes =
         Math.min(MAX_ALLOWANCE_BYTES, allowanceBytes + (long) (weight * (double) byteCount));
-    onDue.run();
+    if (!streams.isEmpty()) {
+      onDue.run();
+    }
   }
 
   void chargeRead(long byteCount) {
     chargeBytes((long) (READ_WEIGHT * (double) byteCount));
   }
 
-  void chargeSend(long byteCount) {
-    chargeBytes((long) (SEND_WEIGHT * (double) byteCount));
+  void chargeSend(long plainBytes) {
+    chargeBytes((long) (SEND_WEIGHT * (double) plainBytes));
   }
 
   private void chargeBytes(long byteCount) {
-    long allowedBytes = Math.min(byteCount, allowanceBytes);
-    allowanceBytes -= allowedBytes;
-    if (byteCount > allowedBytes) {
-      bucket.chargeBytes(byteCount - allowedBytes, loop.getNanos());
+    long tokenBytes = byteCount - Math.clamp(allowanceBytes, 0, byteCount);
+    allowanceBytes = Math.max(-MAX_ALLOWANCE_BYTES, allowanceBytes - byteCount);
+    if (tokenBytes > 0) {
+      bucket.chargeBytes(tokenBytes, loop.getNanos());
     }
   }
 }

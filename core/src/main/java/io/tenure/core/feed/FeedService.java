@@ -43,12 +43,15 @@ public final class FeedService implements Acceptor.Service, CommittedLogs.Listen
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
   /**
-   * A send costs a socket write and wakes the reader, so each stream sends on one tick for every
-   * this many streams.
+   * A batch costs each reader a socket write, a wake-up and a range per partition, so it covers one
+   * tick for every this many streams.
    */
   private static final int STREAMS_PER_TICK = 16;
 
-  private static final int MAX_SEND_TICKS = 4;
+  private static final int MAX_BATCH_TICKS = 4;
+
+  /** A batch of this size does not wait for further ticks. */
+  private static final long FULL_BATCH_BYTES = 2 << 20;
 
   /**
    * A stream with a prefix gets its position this often, or less often to stay within the next
@@ -98,6 +101,7 @@ public final class FeedService implements Acceptor.Service, CommittedLogs.Listen
   private double throttle;
   private boolean tickScheduled;
   private long tickCount;
+  private long batchTick;
 
   public FeedService(
       NodeContext context, CommittedLogs logs, LogStore store, ConsumerRegistrar registrar) {
@@ -178,11 +182,14 @@ public final class FeedService implements Acceptor.Service, CommittedLogs.Listen
 
   private void runTick() {
     tickScheduled = false;
-    long sendTick = ++tickCount;
+    tickCount++;
     updateThrottle();
     List.copyOf(streamsById.values()).forEach(this::checkStream);
-    publisher.publishRecords(() -> scheduleSends(sendTick));
-    publisher.joinFromCache();
+    if (isBatchDue()) {
+      batchTick = tickCount;
+      publisher.publishRecords(this::scheduleSends);
+    }
+    publisher.joinFromCache(this::scheduleSends);
     cache.evictRecords();
     backlogFrames.evictChunks(/* hasReaders= */ !streamsById.isEmpty());
     if (tickCount % TICKS_PER_REPLICA_CHECK == 0) {
@@ -207,7 +214,7 @@ public final class FeedService implements Acceptor.Service, CommittedLogs.Listen
     publisher.enforceWindow(stream);
     stream.sendHeartbeatIfIdle();
     long phase = tickCount + stream.id;
-    if (!stream.backlog.isEmpty() && phase % MAX_SEND_TICKS == 0) {
+    if (!stream.backlog.isEmpty() && phase % MAX_BATCH_TICKS == 0) {
       stream.countBacklog(logs);
       backlog.scheduleReads(stream);
     }
@@ -221,16 +228,17 @@ public final class FeedService implements Acceptor.Service, CommittedLogs.Listen
     }
   }
 
-  /**
-   * Streams take turns, which spreads the copies of a batch over the ticks. One that was idle need
-   * not wait.
-   */
-  private void scheduleSends(long tick) {
-    int sendTicks = Math.min(MAX_SEND_TICKS, Math.ceilDiv(streamsById.size(), STREAMS_PER_TICK));
+  /** The first record after an idle time does not wait. */
+  private boolean isBatchDue() {
+    int batchTicks = Math.min(MAX_BATCH_TICKS, Math.ceilDiv(streamsById.size(), STREAMS_PER_TICK));
+    return publisher.hasUnpublishedRecords()
+        && (tickCount - batchTick >= batchTicks
+            || publisher.getUnpublishedBytes() >= FULL_BATCH_BYTES);
+  }
+
+  private void scheduleSends() {
     for (FeedStream stream : streamsById.values()) {
-      if (stream.hasEncodedFrame()
-          && ((tick + stream.id) % sendTicks == 0 || tick - stream.sendTick > sendTicks)) {
-        stream.sendTick = tick;
+      if (stream.hasEncodedFrame()) {
         sendingStreams.add(stream);
         sendJob.wake();
       }

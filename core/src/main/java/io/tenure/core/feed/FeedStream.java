@@ -15,10 +15,10 @@ import io.tenure.runtime.EncodedFrame;
 import io.tenure.runtime.Message;
 import java.util.ArrayDeque;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedSet;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -37,8 +37,8 @@ final class FeedStream {
   final int id;
   final Map<Integer, Subscription> subscriptionsByPartition = new HashMap<>();
 
-  /** The subscriptions that wait for a read, in round-robin order. */
-  final SequencedSet<Subscription> backlog = new LinkedHashSet<>();
+  /** The subscriptions that wait for a read, oldest first. */
+  final NavigableSet<Subscription> backlog = new TreeSet<>(Subscription.OLDEST_FIRST);
 
   /** The requests that wait for a step of {@link StreamSteps}. */
   final ArrayDeque<FeedSubscribe> requests = new ArrayDeque<>(0);
@@ -52,7 +52,6 @@ final class FeedStream {
   long backlogRecordCount;
 
   long progressTick;
-  long sendTick;
 
   private final NodeContext context;
   private final MemoryAccount memory;

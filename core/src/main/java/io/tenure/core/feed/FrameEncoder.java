@@ -45,7 +45,8 @@ final class FrameEncoder {
     }
   }
 
-  private record EncodedChanges(List<IndexRange> ranges, int payloadBytes, EncodedFrame frame) {}
+  private record EncodedChanges(
+      List<IndexRange> ranges, int payloadBytes, int plainBytes, EncodedFrame frame) {}
 
   private final Counters counters;
   private final Worker worker;
@@ -117,6 +118,7 @@ final class FrameEncoder {
           frame.message = encoded.frame();
           frame.ranges = encoded.ranges();
           frame.payloadBytes = encoded.payloadBytes();
+          frame.plainBytes = encoded.plainBytes();
           frame.encoderOffset = encodedBytes;
           encodedBytes += frame.getRetainedBytes();
           counters.increment(Counters.Event.FEED_FRAMES_ENCODED);
@@ -137,6 +139,7 @@ final class FrameEncoder {
       ranges.add(run.toRange(changeCount));
     }
     FeedChanges message = FeedChanges.create(ranges, changes);
-    return new EncodedChanges(ranges, message.payload().length, new EncodedFrame(message, changes));
+    return new EncodedChanges(
+        ranges, message.payload().length, message.plainBytes(), new EncodedFrame(message, changes));
   }
 }

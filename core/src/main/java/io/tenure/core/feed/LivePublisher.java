@@ -63,11 +63,20 @@ final class LivePublisher {
     this.streamsById = streamsById;
   }
 
+  boolean hasUnpublishedRecords() {
+    return !changedFeeds.isEmpty();
+  }
+
+  long getUnpublishedBytes() {
+    return unpublishedBytes;
+  }
+
   void addRecord(PartitionFeed feed, LogRecord record) {
     if (feed.unpublishedRecords.isEmpty()) {
       changedFeeds.add(feed);
     }
     feed.unpublishedRecords.add(record);
+    feed.unpublishedBytes += record.getSize();
     feed.recentBytes += record.getSize();
     unpublishedBytes += record.getSize();
   }
@@ -87,7 +96,8 @@ final class LivePublisher {
       feed.unpublishedRecords.clear();
       feed.publishedEpoch = records.getLast().getPrimaryEpoch();
       cache.appendRecords(feed, records);
-      backlog.noteGrowth(feed, records);
+      backlog.noteGrowth(feed, feed.unpublishedBytes);
+      feed.unpublishedBytes = 0;
       if (overloaded) {
         Map<Subscription, Long> afterIndexes = new LinkedHashMap<>();
         for (Subscription subscription : feed.subscriptions) {
@@ -181,13 +191,17 @@ final class LivePublisher {
    * Makes subscriptions live by sending them cached records. Those at one index, as after a
    * failover, share frames.
    */
-  void joinFromCache() {
+  void joinFromCache(Runnable onEncoded) {
     Map<JoinPoint, JoinGroup> groups = new LinkedHashMap<>();
     long earlierBytes = unencodedCachedBytes;
     backlog.resumeWaiting(subscription -> tryJoinGroup(subscription, groups));
     groups.values().forEach(group -> addRun(group.run, group.recipients));
     long batchBytes = unencodedCachedBytes - earlierBytes;
-    sendRuns(() -> unencodedCachedBytes -= batchBytes);
+    sendRuns(
+        () -> {
+          unencodedCachedBytes -= batchBytes;
+          onEncoded.run();
+        });
   }
 
   private boolean tryJoinGroup(Subscription subscription, Map<JoinPoint, JoinGroup> groups) {

@@ -28,6 +28,9 @@ final class OutputFrame {
   /** The size of the changes without their ranges. */
   int payloadBytes;
 
+  /** The same before compression. */
+  int plainBytes;
+
   /** The bytes that this frame's encoder had produced before it. */
   long encoderOffset;
 

@@ -2,12 +2,15 @@ package io.tenure.core.feed;
 
 import io.tenure.protocol.feed.FeedFilter;
 import io.tenure.protocol.log.LogRecord;
+import io.tenure.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A partition that has subscriptions, with the records committed since the last batch. */
@@ -31,6 +34,8 @@ final class PartitionFeed {
 
   final List<LogRecord> unpublishedRecords = new ArrayList<>();
 
+  long unpublishedBytes;
+
   /** The bytes committed since the {@link ReaderBalancer} last ran. */
   long recentBytes;
 
@@ -39,6 +44,11 @@ final class PartitionFeed {
 
   /** The start of a pending read that is expected to reach the {@link RecordCache}, if any. */
   long cacheFillAfterIndex = Long.MAX_VALUE;
+
+  /**
+   * The event loop's clock minus the partition's. It is fixed, so that times follow the indexes.
+   */
+  private OptionalLong clockOffsetMicros = OptionalLong.empty();
 
   PartitionFeed(int partition) {
     this.partition = partition;
@@ -49,6 +59,16 @@ final class PartitionFeed {
     return unpublishedRecords.isEmpty()
         ? logs.getAppliedIndex(partition)
         : unpublishedRecords.getFirst().getPreviousIndex();
+  }
+
+  /** Returns about when {@code record} was written, on the clock of {@code loop}. */
+  long toLoopMicros(LogRecord record, CommittedLogs logs, EventLoop loop) {
+    if (clockOffsetMicros.isEmpty()) {
+      clockOffsetMicros =
+          OptionalLong.of(
+              TimeUnit.NANOSECONDS.toMicros(loop.getNanos()) - logs.getTimeMicros(partition));
+    }
+    return record.getTimeMicros() + clockOffsetMicros.getAsLong();
   }
 
   @Nullable LiveGroup findGroup(FeedFilter filter) {

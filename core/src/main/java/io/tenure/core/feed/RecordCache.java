@@ -16,7 +16,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class RecordCache {
   private static final long RETENTION_NANOS = TimeUnit.SECONDS.toNanos(2);
-  private static final long MAX_PARTITION_BYTES = 1 << 20;
+  static final long MAX_PARTITION_BYTES = 1 << 20;
 
   /** Consecutive records that end at the published index. */
   private static final class Entry {

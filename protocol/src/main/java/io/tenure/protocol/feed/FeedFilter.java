@@ -62,6 +62,11 @@ public record FeedFilter(String prefix, int kindMask, boolean exact, List<String
         : new FeedFilter("", kindMask, /* exact= */ false, List.copyOf(disjoint));
   }
 
+  /** Returns whether only some keys and lock names pass. */
+  public boolean selectsNames() {
+    return exact || !prefix.isEmpty() || !alternatives.isEmpty();
+  }
+
   public List<String> listPrefixes() {
     return alternatives.isEmpty() ? List.of(prefix) : alternatives;
   }

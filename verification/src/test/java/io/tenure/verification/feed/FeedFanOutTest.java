@@ -314,6 +314,46 @@ class FeedFanOutTest {
   }
 
   @Test
+  void coversFourTicksWithOneFrameForManyReaders() {
+    List<FeedConsumer> consumers =
+        IntStream.range(0, 60)
+            .mapToObj(_ -> cluster.startConsumer(FeedOptions.fromLatest()))
+            .toList();
+    cluster.runForMillis(100);
+    for (int i = 0; i < 200; i++) {
+      cluster.commitPut(0, "key", 100);
+      cluster.runForMillis(5);
+    }
+    cluster.runForMillis(25);
+    assertCaughtUp(consumers);
+    assertThat(getCount(Event.FEED_FRAMES_ENCODED)).isBetween(10L, 12L);
+  }
+
+  @Test
+  void sharesAndPacesBacklogThatConsistsOfManyShortPartitions() {
+    FakeCluster small = new FakeCluster(1, 600, 96 << 20, /* diskBytesPerSecond= */ 4 << 20);
+    FeedCursor start;
+    try (FeedReader reader =
+        small.await(small.connectClient().openFeedAsync(FeedOptions.fromLatest()))) {
+      start = reader.cursor();
+    }
+    IntStream.range(0, 2_000).forEach(i -> small.commitPut(i % 200 * 3, "key", 10_000));
+    List<FeedConsumer> consumers =
+        IntStream.range(0, 8).mapToObj(_ -> small.startConsumer(FeedOptions.from(start))).toList();
+    Counters counters = small.nodes.getFirst().counters;
+    small.runForMillis(1_000);
+    assertThat(counters.getCount(Event.FEED_BYTES_SENT))
+        .as("bytes that the token bucket allowed, of 160 MB")
+        .isLessThan(80_000_000);
+    small.runForMillis(10_000);
+    List<String> expectedPositions = small.getChangePositions(_ -> true);
+    assertThat(consumers)
+        .allMatch(consumer -> consumer.getChangePositions().equals(expectedPositions));
+    // One reader alone needs 200 reads.
+    assertThat(counters.getCount(Event.FEED_BACKLOG_READS)).isLessThan(400);
+  }
+
+  @Test
   void mergesReadersThatAreFurtherApartThanTheCache() {
     FakeCluster small = new FakeCluster(1, 1, 96 << 20, /* diskBytesPerSecond= */ 8 << 20);
     List<FeedConsumer> consumers = new ArrayList<>();

@@ -53,6 +53,7 @@ public final class FeedEngine implements FollowerHost {
   private final CompletableFuture<FeedReader> opened = new CompletableFuture<>();
   private final List<PartitionFollower> followers = new ArrayList<>();
   private final PartitionFollower[] followersByPartition;
+  private final PlainPositions plainPositions;
   private final Map<Integer, NodeStream> streamsByNodeId = new TreeMap<>();
   private final Queue<PartitionFollower> delayedSearches = new ArrayDeque<>();
   private final Runnable closeListener = this::onClientClosed;
@@ -76,6 +77,7 @@ public final class FeedEngine implements FollowerHost {
         new BufferedFeedReader(
             client.getLoop(), client::runCallback, start, MAX_BUFFERED_BYTES, this::notifyLoop);
     snapshots = new SnapshotLoader(this, client, filter);
+    plainPositions = new PlainPositions(start.getPartitionCount());
     followersByPartition = new PartitionFollower[start.getPartitionCount()];
     for (int partition : start.listReadPartitions()) {
       followersByPartition[partition] =
@@ -403,6 +405,10 @@ public final class FeedEngine implements FollowerHost {
 
   private NodeStream getStream(int nodeId) {
     return streamsByNodeId.computeIfAbsent(nodeId, id -> new NodeStream(this, id));
+  }
+
+  PlainPositions getPlainPositions() {
+    return plainPositions;
   }
 
   PartitionFollower getFollower(int partition) {

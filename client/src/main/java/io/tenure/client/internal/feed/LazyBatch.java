@@ -15,21 +15,18 @@ import org.jspecify.annotations.Nullable;
 /** A batch that is decompressed and decoded by the first thread that asks for its changes. */
 final class LazyBatch implements FeedBatch {
   private final List<Delivery> deliveries;
-  private final List<Advance> advances = new ArrayList<>();
   private final LazyCursor start;
   private final LazyCursor end;
 
   /** For each advance, the number of changes up to its end. */
-  private final int[] endOffsets;
+  private int[] endOffsets = {};
 
   private @Nullable List<DecodedChange> changes;
 
   LazyBatch(LazyCursor start, List<Delivery> deliveries) {
-    deliveries.forEach(delivery -> advances.addAll(delivery.advances()));
     this.deliveries = deliveries;
     this.start = start;
-    this.end = start.addAdvances(advances);
-    this.endOffsets = new int[advances.size()];
+    this.end = start.addAdvances(deliveries.stream().map(Delivery::advances).toList());
   }
 
   LazyCursor getEnd() {
@@ -46,28 +43,37 @@ final class LazyBatch implements FeedBatch {
       return changes;
     }
     List<DecodedChange> decoded =
-        new ArrayList<>(advances.stream().mapToInt(Advance::changeCount).sum());
+        new ArrayList<>(
+            deliveries.stream().mapToInt(each -> each.advances().getTotalChangeCount()).sum());
+    endOffsets = new int[deliveries.stream().mapToInt(each -> each.advances().getSize()).sum()];
     int advanceIndex = 0;
     for (Delivery delivery : deliveries) {
       ByteReader reader = delivery.frame().openChanges();
-      for (Advance advance : delivery.advances()) {
-        for (int i = 0; i < advance.changeCount(); i++) {
-          DecodedChange change =
-              new DecodedChange(
-                  reader, advance.partition(), delivery.snapshot(), start.keepsVersion1Ids());
-          if (delivery.snapshot()
-              ? change.isGap() || advance.from().needsRow(change)
-              : change.hasKnownKind()
-                  && matchesAlternatives(change)
-                  && advance.from().needsChange(change)) {
-            decoded.add(change);
-          }
-        }
+      for (int index = 0; index < delivery.advances().getSize(); index++) {
+        decodeAdvance(delivery, index, reader, decoded);
         endOffsets[advanceIndex++] = decoded.size();
       }
     }
     changes = decoded;
     return decoded;
+  }
+
+  private void decodeAdvance(
+      Delivery delivery, int index, ByteReader reader, List<DecodedChange> decoded) {
+    Advances advances = delivery.advances();
+    Advance advance = advances.findDetailed(index);
+    for (int count = advances.getChangeCount(index); count > 0; count--) {
+      DecodedChange change =
+          new DecodedChange(
+              reader, advances.getPartition(index), delivery.snapshot(), start.keepsVersion1Ids());
+      if ((advance != null && delivery.snapshot())
+          ? change.isGap() || advance.from().needsRow(change)
+          : change.hasKnownKind()
+              && matchesAlternatives(change)
+              && (advance == null || advance.from().needsChange(change))) {
+        decoded.add(change);
+      }
+    }
   }
 
   /** A node that does not know several prefixes sends the changes of all names. */
@@ -85,6 +91,15 @@ final class LazyBatch implements FeedBatch {
   public FeedCursor cursorAfter(int changeCount) {
     List<DecodedChange> decoded = decodeChanges();
     Limits.checkRange("changeCount", changeCount, 0, decoded.size());
+    if (changeCount == decoded.size()) {
+      return cursor();
+    }
+    List<Advance> advances = new ArrayList<>(endOffsets.length);
+    for (Delivery delivery : deliveries) {
+      for (int index = 0; index < delivery.advances().getSize(); index++) {
+        advances.add(delivery.advances().getAdvance(index));
+      }
+    }
     List<Advance> passed = new ArrayList<>();
     int passedChangeCount = 0;
     while (passed.size() < advances.size() && endOffsets[passed.size()] <= changeCount) {
@@ -109,7 +124,7 @@ final class LazyBatch implements FeedBatch {
       passed.add(
           new Advance(split.partition(), split.from(), position, changeCount - passedChangeCount));
     }
-    return start.addAdvances(passed).toCursor();
+    return start.addAdvances(List.of(Advances.of(passed))).toCursor();
   }
 
   /**

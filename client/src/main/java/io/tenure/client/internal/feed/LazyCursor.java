@@ -1,8 +1,7 @@
 package io.tenure.client.internal.feed;
 
 import io.tenure.protocol.feed.FeedFilter;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,29 +10,36 @@ import org.jspecify.annotations.Nullable;
  * every partition's position.
  */
 final class LazyCursor {
+  /** A chain is collapsed at this many advances per partition. */
+  private static final int MAX_CHAIN_FACTOR = 2;
+
   private final PositionCursor base;
   private final @Nullable LazyCursor previous;
-  private final List<Advance> advances;
+  private final List<Advances> advances;
   private final int chainedAdvanceCount;
+
+  /** The result of {@link #toCursor}, on which the next cursor is then based. */
+  private volatile @Nullable PositionCursor collapsed;
 
   LazyCursor(PositionCursor base) {
     this(base, null, List.of());
+    collapsed = base;
   }
 
-  private LazyCursor(PositionCursor base, @Nullable LazyCursor previous, List<Advance> advances) {
+  private LazyCursor(PositionCursor base, @Nullable LazyCursor previous, List<Advances> advances) {
     this.base = base;
     this.previous = previous;
     this.advances = advances;
-    this.chainedAdvanceCount =
-        advances.size() + (previous == null ? 0 : previous.chainedAdvanceCount);
+    int advanceCount = previous == null ? 0 : previous.chainedAdvanceCount;
+    for (Advances part : advances) {
+      advanceCount += part.getSize();
+    }
+    this.chainedAdvanceCount = advanceCount;
   }
 
-  /**
-   * Returns the cursor after {@code newAdvances}. A chain longer than the cursor is collapsed, at a
-   * constant amortized cost per advance.
-   */
-  LazyCursor addAdvances(List<Advance> newAdvances) {
-    return chainedAdvanceCount > base.getSpan()
+  /** Returns the cursor after {@code newAdvances}, at a constant amortized cost per advance. */
+  LazyCursor addAdvances(List<Advances> newAdvances) {
+    return collapsed != null || chainedAdvanceCount > MAX_CHAIN_FACTOR * base.getSpan()
         ? new LazyCursor(toCursor(), null, newAdvances)
         : new LazyCursor(base, this, newAdvances);
   }
@@ -47,14 +53,18 @@ final class LazyCursor {
   }
 
   PositionCursor toCursor() {
-    Deque<List<Advance>> oldestFirst = new ArrayDeque<>();
-    for (LazyCursor link = this; link != null; link = link.previous) {
-      oldestFirst.addFirst(link.advances);
+    PositionCursor cursor = collapsed;
+    if (cursor == null) {
+      @Nullable Position[] positions = base.copyPositions();
+      BitSet stored = new BitSet(positions.length);
+      for (LazyCursor link = this; link != null; link = link.previous) {
+        for (int index = link.advances.size() - 1; index >= 0; index--) {
+          link.advances.get(index).storeLastPositions(positions, stored);
+        }
+      }
+      cursor = base.withPositions(positions);
+      collapsed = cursor;
     }
-    @Nullable Position[] positions = base.copyPositions();
-    oldestFirst.forEach(
-        linkAdvances ->
-            linkAdvances.forEach(advance -> positions[advance.partition()] = advance.to()));
-    return base.withPositions(positions);
+    return cursor;
   }
 }

@@ -209,14 +209,22 @@ final class NodeStream implements ConnectionHandler {
     if (frame.ranges().isEmpty()) {
       return;
     }
-    List<Advance> advances = new ArrayList<>(frame.ranges().size());
+    Advances advances = new Advances(frame.ranges().size());
+    List<PartitionFollower> advancedFollowers = new ArrayList<>(0);
+    PlainPositions plainPositions = engine.getPlainPositions();
     for (IndexRange range : frame.ranges()) {
-      advances.add(getFollower(range.partition()).acceptRange(range));
+      if (partitions.get(range.partition()) && plainPositions.tryAdvance(range)) {
+        advances.addRange(range);
+      } else {
+        PartitionFollower follower = getFollower(range.partition());
+        advances.addAdvance(follower.acceptRange(range));
+        follower.passPositionIfPlain(plainPositions, range);
+        advancedFollowers.add(follower);
+      }
     }
-    engine.addDelivery(new Delivery(advances, frame, /* snapshot= */ false));
-    for (IndexRange range : frame.ranges()) {
-      engine.getFollower(range.partition()).checkProgress();
-    }
+    FeedChanges changes = new FeedChanges(List.of(), frame.plainBytes(), frame.payload());
+    engine.addDelivery(new Delivery(advances, changes, /* snapshot= */ false));
+    advancedFollowers.forEach(PartitionFollower::checkProgress);
   }
 
   private PartitionFollower getFollower(int partition) {

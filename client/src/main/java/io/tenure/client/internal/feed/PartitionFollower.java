@@ -53,8 +53,11 @@ final class PartitionFollower {
 
   private final FollowerHost host;
 
-  /** Covers everything passed to the consumer's queue. */
+  /** Covers everything passed to the consumer's queue, unless {@link #plainPositions} is set. */
   private Position position;
+
+  /** What has the position, from {@link #passPositionIfPlain} to the next other event. */
+  private @Nullable PlainPositions plainPositions;
 
   private Phase phase = Phase.PREPARED;
   private boolean needsTarget;
@@ -89,6 +92,7 @@ final class PartitionFollower {
   }
 
   Position getPosition() {
+    reclaimPosition();
     return position;
   }
 
@@ -168,11 +172,27 @@ final class PartitionFollower {
     pageDiscarded = false;
     host.recordProgress();
     Advance advance = moveTo(position.withBound(page.nextBound()), page.rowCount());
-    host.addDelivery(new Delivery(List.of(advance), page.rows(), /* snapshot= */ true));
+    host.addDelivery(new Delivery(advance, page.rows(), /* snapshot= */ true));
     startReading();
   }
 
+  /** Lets {@code table} continue after {@code range}, which was just accepted, if it can. */
+  void passPositionIfPlain(PlainPositions table, IndexRange range) {
+    if (position.snapshotBound() == null && targetIndex == Long.MAX_VALUE) {
+      table.addPosition(range);
+      plainPositions = table;
+    }
+  }
+
+  private void reclaimPosition() {
+    if (plainPositions != null) {
+      position = Objects.requireNonNull(plainPositions.removePosition(partition));
+      plainPositions = null;
+    }
+  }
+
   Advance acceptRange(IndexRange range) {
+    reclaimPosition();
     if (range.afterIndex() != position.index()
         || (pendingPage != null && range.lastIndex() > pendingPage.readIndex())) {
       throw new MalformedDataException(
@@ -207,6 +227,7 @@ final class PartitionFollower {
   }
 
   void handleNotice(FeedNotice notice, int nodeId) {
+    reclaimPosition();
     switch (notice.kind()) {
       case TIME_FOUND -> {
         position = position.advanceTo(notice.value(), notice.primaryEpoch());
@@ -279,7 +300,7 @@ final class PartitionFollower {
     if (expiredPosition != null && reportsGaps) {
       host.addDelivery(
           new Delivery(
-              List.of(new Advance(partition, expiredPosition, position, 1)),
+              new Advance(partition, expiredPosition, position, 1),
               DecodedChange.encodeGap(position.index()),
               /* snapshot= */ true));
     }
@@ -459,6 +480,7 @@ final class PartitionFollower {
   }
 
   void leaveStream() {
+    reclaimPosition();
     if (requestNodeId != PartitionConfig.NO_NODE) {
       host.leaveNode(requestNodeId, partition);
       requestNodeId = PartitionConfig.NO_NODE;

@@ -172,7 +172,7 @@ final class WatchEngine implements FollowerHost {
                 push.lastIndex(),
                 push.primaryEpoch(),
                 needed.changeCount()));
-    Delivery delivery = new Delivery(List.of(advance), needed.changes(), /* snapshot= */ false);
+    Delivery delivery = new Delivery(advance, needed.changes(), /* snapshot= */ false);
     if (started && needed.changeCount() > 0) {
       addDelivery(delivery);
     } else if (started) {
@@ -259,7 +259,7 @@ final class WatchEngine implements FollowerHost {
     if (!started) {
       started = true;
       @Nullable Position[] positions = start.copyPositions();
-      positions[follower.partition] = delivery.advances().get(0).from();
+      positions[follower.partition] = delivery.advances().getAdvance(0).from();
       reader.replaceStart(start.withPositions(positions));
     }
     withheldProgress = null;
