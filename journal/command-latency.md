@@ -32,4 +32,10 @@ Picocli built the parsers of all commands for each invocation. Now it builds tho
 | Archive, without it | 0.95 to 1.10 s | 0.84 to 1.00 s |
 
 The cache is valid for one JDK build only, so the archive cannot ship it. Creating it at first use was rejected without a trial: a container would
-pay for it at every start. Picocli's own classes are not loaded from the cache.
+pay for it at every start. So it is a step of the installation, `tenure create-cache`, which takes 9 s on two busy cores. Picocli's own classes are not loaded from the cache, because their class files are too old.
+
+| `tenure get` from the archive, ten runs on two busy cores, alternating in fives | s |
+| --- | --- |
+| Without a cache | 0.96 to 1.24 |
+| A cache whose training opens a socket (five runs, earlier) | 0.64 to 0.83 |
+| A cache whose training runs a `get` against a silent socket, and so loads the client too | 0.50 to 0.62 |

@@ -145,6 +145,7 @@ public final class TenureCommand {
         RestoreCommand.class,
         ExportCommand.class,
         ImportCommand.class,
+        CreateCacheCommand.class,
         HelpCommand.class);
   }
 
