@@ -22,6 +22,7 @@
     <module>server</module>
     <module>cli</module>
     <module>integrations/embedded</module>
+    <module>integrations/kafka</module>
     <module>integrations/shedlock</module>
     <module>integrations/ycsb</module>
     <module>integrations/examples</module>
