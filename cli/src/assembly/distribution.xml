@@ -45,6 +45,17 @@
       </excludes>
     </fileSet>
     <fileSet>
+      <directory>src/assembly/third-party-notices</directory>
+      <outputDirectory>third-party-notices</outputDirectory>
+    </fileSet>
+    <fileSet>
+      <directory>${project.build.directory}/notices</directory>
+      <outputDirectory>third-party-notices</outputDirectory>
+      <includes>
+        <include>*/*</include>
+      </includes>
+    </fileSet>
+    <fileSet>
       <directory>${project.build.directory}/lib</directory>
       <outputDirectory>lib</outputDirectory>
     </fileSet>

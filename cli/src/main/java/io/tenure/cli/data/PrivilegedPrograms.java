@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Under an unprivileged tracer, the kernel ignores a program's set-user-ID bit, set-group-ID bit
@@ -20,16 +21,23 @@ final class PrivilegedPrograms {
   private static final int S_ISUID = 04000;
   private static final int S_ISGID = 02000;
 
-  /** x86-64 code for a program's entry point, where the stack has argc, argv and envp. */
-  private static final byte[] EXECVE_CODE =
-      HexFormat.of()
-          .parseHex(
-              "488d3d1c000000" // lea rdi, [the path that follows this code]
-                  + "58" // pop rax
-                  + "4889e6" // mov rsi, rsp
-                  + "488d54c608" // lea rdx, [rsi + 8 * rax + 8]
-                  + "b83b0000000f05" // execve(rdi, rsi, rdx)
-                  + "bf7e000000b8e70000000f05"); // exit_group(126)
+  /** Code for a program's entry point, where the stack has argc, argv and envp. */
+  private static final Map<String, String> EXECVE_CODE_BY_ARCHITECTURE =
+      Map.of(
+          "amd64",
+          "488d3d1c000000" // lea rdi, [the path that follows this code]
+              + "58" // pop rax
+              + "4889e6" // mov rsi, rsp
+              + "488d54c608" // lea rdx, [rsi + 8 * rax + 8]
+              + "b83b0000000f05" // execve(rdi, rsi, rdx)
+              + "bf7e000000b8e70000000f05", // exit_group(126)
+          "aarch64",
+          "40010010" // adr x0, [the path that follows this code]
+              + "e30340f9" // ldr x3, [sp]
+              + "e1230091" // add x1, sp, 8
+              + "220c038b42200091" // add x2, x1, x3, lsl 3; add x2, x2, 8
+              + "a81b80d2010000d4" // execve(x0, x1, x2)
+              + "c00f80d2c80b80d2010000d4"); // exit_group(126)
 
   private PrivilegedPrograms() {}
 
@@ -53,6 +61,12 @@ final class PrivilegedPrograms {
    * environment. None of the program's instructions has run yet.
    */
   static void prepareSecondExec(Path process) throws IOException {
+    String architecture = System.getProperty("os.arch");
+    String hexCode = EXECVE_CODE_BY_ARCHITECTURE.get(architecture);
+    if (hexCode == null) {
+      throw new IOException("os.arch %s is not supported".formatted(architecture));
+    }
+    byte[] code = HexFormat.of().parseHex(hexCode);
     Path program = process.resolve("exe");
     Path programPath = Files.readSymbolicLink(program);
     if (!Files.isSameFile(program, Path.of(process + "/root" + programPath))) {
@@ -70,8 +84,8 @@ final class PrivilegedPrograms {
     try (RandomAccessFile memory = new RandomAccessFile(process.resolve("mem").toFile(), "rw")) {
       memory.seek(entryAddress);
       memory.write(
-          ByteBuffer.allocate(EXECVE_CODE.length + pathBytes.length)
-              .put(EXECVE_CODE)
+          ByteBuffer.allocate(code.length + pathBytes.length)
+              .put(code)
               .put(pathBytes)
               .array());
     }
