@@ -107,6 +107,7 @@ public final class HttpService {
             consumers.listRoutes(),
             monitor.listRoutes(),
             List.of(
+                monitor.createSyncRoute(),
                 createResourceRoute("/", "status.html", "text/html").withAccess(Route.Access.ADMIN),
                 createResourceRoute("/status.js", "status.js", "text/javascript"),
                 createResourceRoute("/status-dom.js", "status-dom.js", "text/javascript"),

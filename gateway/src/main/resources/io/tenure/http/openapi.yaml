@@ -653,6 +653,13 @@ paths:
       responses:
         '200': {$ref: '#/components/responses/Probe'}
         default: {$ref: '#/components/responses/Error'}
+  /syncz:
+    get:
+      operationId: checkSync
+      summary: Check that the node is ready and that no partition waits for its replica. Needs no credential.
+      responses:
+        '200': {$ref: '#/components/responses/Probe'}
+        default: {$ref: '#/components/responses/Error'}
   /metrics:
     get:
       operationId: getMetrics

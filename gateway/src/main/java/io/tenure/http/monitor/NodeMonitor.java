@@ -26,7 +26,12 @@ import io.tenure.server.process.NodeProcess;
 import io.tenure.transport.NettyEventLoop;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import io.tenure.core.node.Replicas;
+import io.tenure.http.server.Route;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -45,6 +50,7 @@ public final class NodeMonitor extends ProcessMonitor {
   private final NodeConfig config;
   private final ConsumerMonitor consumers;
   private final GatewayClients clients;
+  private final SyncProbe syncProbe = new SyncProbe();
 
   public NodeMonitor(
       NodeProcess process, NodeConfig config, ConsumerMonitor consumers, GatewayClients clients) {
@@ -80,6 +86,32 @@ public final class NodeMonitor extends ProcessMonitor {
     return callOnLoop(parts.loop(), parts.assembly().node()::isConnected)
         ? null
         : "the node has not registered, or reaches neither a manager leader nor a primary";
+  }
+
+  public Route createSyncRoute() {
+    return createProbe("/syncz", this::checkSync);
+  }
+
+  private void checkSync() {
+    checkReadiness();
+    NodeProcess.Parts parts = getParts();
+    BitSet copyingPartitions = new BitSet();
+    Replicas replicas =
+        Objects.requireNonNull(callOnLoop(parts.loop(), parts.assembly().node()::getReplicas));
+    MapUpdate map =
+        callOnLoop(
+            parts.loop(),
+            () -> {
+              IntStream.range(0, replicas.getMap().getPartitionCount())
+                  .filter(replicas::isRepairingHistory)
+                  .forEach(copyingPartitions::set);
+              return replicas.getMap().createUpdate(0);
+            });
+    String error =
+        syncProbe.findError(NodeSnapshot.createMap(map), replicas.getNodeId(), copyingPartitions::get);
+    if (error != null) {
+      throw new ApiException(ApiError.UNAVAILABLE, error);
+    }
   }
 
   /** Streams read from the primaries as a client, which needs no manager and no local replica. */

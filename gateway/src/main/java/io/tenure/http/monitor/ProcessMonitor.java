@@ -112,7 +112,7 @@ public abstract class ProcessMonitor implements HttpServer.Listener {
     }
   }
 
-  private static Route createProbe(String path, Runnable check) {
+  static Route createProbe(String path, Runnable check) {
     return Route.create(
             "GET",
             path,
@@ -130,7 +130,7 @@ public abstract class ProcessMonitor implements HttpServer.Listener {
     }
   }
 
-  private void checkReadiness() {
+  final void checkReadiness() {
     String error = findReadinessError();
     if (error != null) {
       throw new ApiException(ApiError.UNAVAILABLE, error);

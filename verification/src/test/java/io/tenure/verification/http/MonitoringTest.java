@@ -95,6 +95,7 @@ class MonitoringTest {
       server.getJson("/healthz");
       server.getJson("/readyz");
     }
+    waitUntil(() -> node.getStatusCode("/syncz") == 200);
     assertThat(CLUSTER.getManager().getMetric("tenure_manager_is_leader")).isOne();
     node.getJson("/v1/keys");
     for (int i = 0; i < 200; i++) {
