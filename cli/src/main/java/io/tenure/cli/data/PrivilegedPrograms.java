@@ -84,10 +84,7 @@ final class PrivilegedPrograms {
     try (RandomAccessFile memory = new RandomAccessFile(process.resolve("mem").toFile(), "rw")) {
       memory.seek(entryAddress);
       memory.write(
-          ByteBuffer.allocate(code.length + pathBytes.length)
-              .put(code)
-              .put(pathBytes)
-              .array());
+          ByteBuffer.allocate(code.length + pathBytes.length).put(code).put(pathBytes).array());
     }
   }
 

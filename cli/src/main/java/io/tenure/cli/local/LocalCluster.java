@@ -107,6 +107,7 @@ public final class LocalCluster implements AutoCloseable {
     }
     List<String> javaOptions = new ArrayList<>(NODE_JAVA_OPTIONS);
     javaOptions.add(formatCompilerOption(layout.listNodeAddresses().size()));
+    javaOptions.addAll(listHeapOptions(1536L << 20));
     javaOptions.addAll(nodeJavaOptions);
     for (Address address :
         publishedHost == null
@@ -246,10 +247,17 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
+  private List<String> listHeapOptions(long maxHeapBytes) {
+    return publishedHost == null
+        ? List.of()
+        : PublishedHost.listHeapOptions(layout.nodeCount() + 1, maxHeapBytes);
+  }
+
   private void addGateway(String name, Address address, List<String> arguments) {
+    List<String> javaOptions = new ArrayList<>(GATEWAY_JAVA_OPTIONS);
+    javaOptions.addAll(listHeapOptions(1L << 30));
     LocalProcess gateway =
-        new LocalProcess(
-            directory.getPath().resolve(name), address, GATEWAY_JAVA_OPTIONS, arguments);
+        new LocalProcess(directory.getPath().resolve(name), address, javaOptions, arguments);
     gateway.putEnvironment(Map.of(LocalProcess.EXIT_WITH_PARENT, "true"));
     gateways.add(gateway);
   }

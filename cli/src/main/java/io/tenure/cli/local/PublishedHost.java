@@ -1,8 +1,10 @@
 package io.tenure.cli.local;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.tenure.http.HttpConfig;
 import io.tenure.protocol.Limits;
 import io.tenure.runtime.Address;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -18,6 +20,11 @@ public record PublishedHost(String host, List<String> httpHostNames) {
 
   /** The gateway's own HTTP port would be the first node's. */
   private static final int GATEWAY_HTTP_PORT_OFFSET = 699;
+
+  /** For the managers and the parent process. */
+  private static final long RESERVED_BYTES = 512L << 20;
+
+  private static final long MIN_HEAP_BYTES = 128L << 20;
 
   public PublishedHost {
     if (!host.matches("[\\w.-]+|\\[?[0-9a-fA-F]*(:[0-9a-fA-F.]*){2,}]?")) {
@@ -71,6 +78,20 @@ public record PublishedHost(String host, List<String> httpHostNames) {
     arguments.add("--http-listen=" + HttpConfig.getDefaultAddress(getListenAddress(layout)));
     httpHostNames.forEach(name -> arguments.add("--http-allowed-host=" + name));
     return arguments;
+  }
+
+  /**
+   * Returns JVM options that fit one of {@code processCount} heaps into a container, and leave most
+   * of it to the JVMs' native memory. ZGC uses all of its heap in time.
+   */
+  static List<String> listHeapOptions(int processCount, long maxHeapBytes) {
+    long totalBytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    long heapBytes =
+        Math.clamp((totalBytes - RESERVED_BYTES) / 2 / processCount, MIN_HEAP_BYTES, maxHeapBytes);
+    return heapBytes == maxHeapBytes
+        ? List.of()
+        : List.of("-Xms64m", "-Xmx" + (heapBytes >> 20) + "m");
   }
 
   Address getGatewayHttpAddress(ClusterLayout layout) {

@@ -9,10 +9,12 @@ import io.tenure.core.manager.proto.AdminReply;
 import io.tenure.core.manager.proto.AdminRequest;
 import io.tenure.core.manager.proto.ManagerStatus;
 import io.tenure.core.manager.proto.StatusRequest;
+import io.tenure.core.node.Replicas;
 import io.tenure.core.state.machine.StateMachines;
 import io.tenure.http.api.GatewayClients;
 import io.tenure.http.server.ApiError;
 import io.tenure.http.server.ApiException;
+import io.tenure.http.server.Route;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.map.ClusterMap;
 import io.tenure.protocol.map.MapUpdate;
@@ -28,16 +30,14 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
-import java.util.stream.IntStream;
-import io.tenure.core.node.Replicas;
-import io.tenure.http.server.Route;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Monitors a node. */
@@ -108,7 +108,8 @@ public final class NodeMonitor extends ProcessMonitor {
               return replicas.getMap().createUpdate(0);
             });
     String error =
-        syncProbe.findError(NodeSnapshot.createMap(map), replicas.getNodeId(), copyingPartitions::get);
+        syncProbe.findError(
+            NodeSnapshot.createMap(map), replicas.getNodeId(), copyingPartitions::get);
     if (error != null) {
       throw new ApiException(ApiError.UNAVAILABLE, error);
     }

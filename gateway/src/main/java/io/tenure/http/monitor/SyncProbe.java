@@ -15,7 +15,8 @@ final class SyncProbe {
   private boolean hasPassed;
 
   /** Returns why the node {@code selfId} fails the probe, or null. */
-  synchronized @Nullable String findError(ClusterMap map, int selfId, IntPredicate isCopyingHistory) {
+  synchronized @Nullable String findError(
+      ClusterMap map, int selfId, IntPredicate isCopyingHistory) {
     int firstAwaitedId = Integer.MAX_VALUE;
     String error = null;
     for (int partition = 0; partition < map.getPartitionCount(); partition++) {

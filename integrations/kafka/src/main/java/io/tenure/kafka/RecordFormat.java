@@ -33,7 +33,8 @@ final class RecordFormat {
           .field("time", Timestamp.builder().optional().build())
           .field("principal", Schema.OPTIONAL_STRING_SCHEMA)
           .field("transaction_id", Schema.OPTIONAL_STRING_SCHEMA)
-          .field("transaction_partitions", SchemaBuilder.array(Schema.INT32_SCHEMA).optional().build())
+          .field(
+              "transaction_partitions", SchemaBuilder.array(Schema.INT32_SCHEMA).optional().build())
           .build();
 
   private final String topic;
@@ -71,7 +72,13 @@ final class RecordFormat {
   /** Returns a tombstone, which most transformations pass unchanged. */
   SourceRecord createHeartbeat(Shard shard, Map<String, ?> offset) {
     return new SourceRecord(
-        shard.sourcePartition(), offset, heartbeatTopic, Schema.STRING_SCHEMA, "shard-" + shard.index(), null, null);
+        shard.sourcePartition(),
+        offset,
+        heartbeatTopic,
+        Schema.STRING_SCHEMA,
+        "shard-" + shard.index(),
+        null,
+        null);
   }
 
   /** Keeps the changes of a lease in one Kafka partition. */
@@ -99,6 +106,8 @@ final class RecordFormat {
         .put("time", change.time().map(Date::from).orElse(null))
         .put("principal", change.principal().orElse(null))
         .put("transaction_id", transactionId)
-        .put("transaction_partitions", transactionId == null ? null : change.transactionPartitions());
+        .put(
+            "transaction_partitions",
+            transactionId == null ? null : change.transactionPartitions());
   }
 }

@@ -22,7 +22,8 @@ record Shard(int index, List<Integer> partitions, Map<String, Integer> sourcePar
   static Shard create(int index, int partitionCount) {
     return new Shard(
         index,
-        IntStream.iterate(index, partition -> partition < partitionCount, partition -> partition + MAX_COUNT)
+        IntStream.iterate(
+                index, partition -> partition < partitionCount, partition -> partition + MAX_COUNT)
             .boxed()
             .toList(),
         Map.of(SHARD_FIELD, index));
@@ -41,7 +42,8 @@ record Shard(int index, List<Integer> partitions, Map<String, Integer> sourcePar
     return new AbstractMap<>() {
       @Override
       public Set<Map.Entry<String, String>> entrySet() {
-        return Set.of(Map.entry(CURSOR_FIELD, cursor.get().selectPartitions(partitions).toString()));
+        return Set.of(
+            Map.entry(CURSOR_FIELD, cursor.get().selectPartitions(partitions).toString()));
       }
     };
   }
@@ -68,6 +70,7 @@ record Shard(int index, List<Integer> partitions, Map<String, Integer> sourcePar
       return index.intValue();
     }
     throw new IllegalArgumentException(
-        "the partition is %.200s; expected {\"shard\": 0 to %d}".formatted(sourcePartition, MAX_COUNT - 1));
+        "the partition is %.200s; expected {\"shard\": 0 to %d}"
+            .formatted(sourcePartition, MAX_COUNT - 1));
   }
 }

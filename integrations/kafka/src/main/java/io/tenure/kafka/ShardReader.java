@@ -42,7 +42,8 @@ final class ShardReader {
   private long nextHeartbeatNanos = System.nanoTime();
 
   /** Resolves the configured start for each of {@code shards} that has no offset. */
-  ShardReader(TenureClient client, SourceConfig config, List<Shard> shards, OffsetStorageReader storage) {
+  ShardReader(
+      TenureClient client, SourceConfig config, List<Shard> shards, OffsetStorageReader storage) {
     this.client = client;
     this.config = config;
     this.format = new RecordFormat(config);
@@ -61,7 +62,8 @@ final class ShardReader {
       }
     }
     if (!newPartitions.isEmpty()) {
-      try (FeedReader start = client.openFeed(config.applyFilter(config.getStart()).partitions(newPartitions))) {
+      try (FeedReader start =
+          client.openFeed(config.applyFilter(config.getStart()).partitions(newPartitions))) {
         cursors.add(start.cursor());
       }
     }
@@ -101,7 +103,9 @@ final class ShardReader {
       for (Change change : batch.changes()) {
         Shard shard = Objects.requireNonNull(shardsByIndex.get(Shard.getIndex(change.partition())));
         int passedCount = ++changeCount;
-        records.add(format.createRecord(change, shard, shard.createOffset(() -> batch.cursorAfter(passedCount))));
+        records.add(
+            format.createRecord(
+                change, shard, shard.createOffset(() -> batch.cursorAfter(passedCount))));
         byteCount += change.valueBuffer().remaining();
       }
       boolean hasRoom = records.size() < MAX_POLL_RECORDS && byteCount < MAX_POLL_BYTES;

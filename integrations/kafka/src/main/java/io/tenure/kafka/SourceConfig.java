@@ -44,36 +44,88 @@ final class SourceConfig extends AbstractConfig {
 
   static final ConfigDef DEFINITION =
       new ConfigDef()
-          .define(ENDPOINTS, Type.STRING, ConfigDef.NO_DEFAULT_VALUE,
-              createValidator(String.class, ClientOptions::endpoints), Importance.HIGH,
+          .define(
+              ENDPOINTS,
+              Type.STRING,
+              ConfigDef.NO_DEFAULT_VALUE,
+              createValidator(String.class, ClientOptions::endpoints),
+              Importance.HIGH,
               "Some nodes or gateways, as HOST:PORT,...")
-          .define(TOPIC, Type.STRING, ConfigDef.NO_DEFAULT_VALUE,
-              createValidator(String.class, SourceConfig::checkTopic), Importance.HIGH,
+          .define(
+              TOPIC,
+              Type.STRING,
+              ConfigDef.NO_DEFAULT_VALUE,
+              createValidator(String.class, SourceConfig::checkTopic),
+              Importance.HIGH,
               "The topic of the changes.")
-          .define(START, Type.STRING, "snapshot",
-              createValidator(String.class, FeedOptions::parseStart), Importance.HIGH,
+          .define(
+              START,
+              Type.STRING,
+              "snapshot",
+              createValidator(String.class, FeedOptions::parseStart),
+              Importance.HIGH,
               "Where a connector without offsets starts: snapshot, earliest, latest or a time.")
-          .define(PREFIXES, Type.LIST, "", Importance.MEDIUM,
+          .define(
+              PREFIXES,
+              Type.LIST,
+              "",
+              Importance.MEDIUM,
               "Only keys and lock names with one of these prefixes.")
-          .define(KINDS, Type.LIST, "", createValidator(List.class, SourceConfig::parseKinds),
-              Importance.MEDIUM, "Only changes of these kinds, such as put,delete.")
-          .define(FORMAT, Type.STRING, CHANGE_FORMAT,
-              ConfigDef.ValidString.in(CHANGE_FORMAT, VALUE_FORMAT), Importance.MEDIUM,
-              "change: a struct with every field. value: the bytes of a put, and null for a delete.")
-          .define(TOPIC_PARTITIONS, Type.INT, 0, Range.atLeast(0), Importance.MEDIUM,
+          .define(
+              KINDS,
+              Type.LIST,
+              "",
+              createValidator(List.class, SourceConfig::parseKinds),
+              Importance.MEDIUM,
+              "Only changes of these kinds, such as put,delete.")
+          .define(
+              FORMAT,
+              Type.STRING,
+              CHANGE_FORMAT,
+              ConfigDef.ValidString.in(CHANGE_FORMAT, VALUE_FORMAT),
+              Importance.MEDIUM,
+              "change: a struct with every field. value: the bytes of a put, and null for a"
+                  + " delete.")
+          .define(
+              TOPIC_PARTITIONS,
+              Type.INT,
+              0,
+              Range.atLeast(0),
+              Importance.MEDIUM,
               "The topic's partition count, to keep the order of each Tenure partition. With 0, the"
                   + " producer partitions by key.")
-          .define(SNAPSHOT_IF_EXPIRED, Type.BOOLEAN, false, Importance.LOW,
+          .define(
+              SNAPSHOT_IF_EXPIRED,
+              Type.BOOLEAN,
+              false,
+              Importance.LOW,
               "Whether an expired cursor continues with a history_gap and a snapshot, instead of"
                   + " failing the task.")
-          .define(HEARTBEAT_TOPIC, Type.STRING, null,
-              createValidator(String.class, SourceConfig::checkTopic), Importance.LOW,
+          .define(
+              HEARTBEAT_TOPIC,
+              Type.STRING,
+              null,
+              createValidator(String.class, SourceConfig::checkTopic),
+              Importance.LOW,
               "The topic of the records that only carry offsets. Default: TOPIC-heartbeat.")
-          .define(HEARTBEAT_INTERVAL, Type.LONG, 10_000, Range.between(100, 3_600_000), Importance.LOW,
+          .define(
+              HEARTBEAT_INTERVAL,
+              Type.LONG,
+              10_000,
+              Range.between(100, 3_600_000),
+              Importance.LOW,
               "How often cursors that passed only filtered changes are saved.")
-          .define(CA_FILE, Type.STRING, null, Importance.MEDIUM,
+          .define(
+              CA_FILE,
+              Type.STRING,
+              null,
+              Importance.MEDIUM,
               "The cluster's ca.pem on each worker. It enables TLS.")
-          .define(CERTIFICATE_FILE, Type.STRING, null, Importance.MEDIUM,
+          .define(
+              CERTIFICATE_FILE,
+              Type.STRING,
+              null,
+              Importance.MEDIUM,
               "A client certificate with its key, on each worker.")
           .define(ACCESS_TOKEN, Type.PASSWORD, null, Importance.MEDIUM, "An access token.");
 
@@ -95,13 +147,15 @@ final class SourceConfig extends AbstractConfig {
         (getString(CERTIFICATE_FILE) == null ? 0 : 1) + (getPassword(ACCESS_TOKEN) == null ? 0 : 1);
     if (credentialCount != (getString(CA_FILE) == null ? 0 : 1)) {
       throw new ConflictException(
-          CA_FILE, "and one of %s and %s must be set together".formatted(CERTIFICATE_FILE, ACCESS_TOKEN));
+          CA_FILE,
+          "and one of %s and %s must be set together".formatted(CERTIFICATE_FILE, ACCESS_TOKEN));
     }
     if (hasValueFormat() && !VALUE_KINDS.containsAll(parseKinds(getList(KINDS)))) {
       throw new ConflictException(KINDS, "may have only put and delete with format=value");
     }
     if (hasValueFormat() && getBoolean(SNAPSHOT_IF_EXPIRED)) {
-      throw new ConflictException(SNAPSHOT_IF_EXPIRED, "needs format=change, which can report a gap");
+      throw new ConflictException(
+          SNAPSHOT_IF_EXPIRED, "needs format=change, which can report a gap");
     }
     if (getHeartbeatTopic().equals(getString(TOPIC))) {
       throw new ConflictException(HEARTBEAT_TOPIC, "must differ from " + TOPIC);
@@ -109,7 +163,8 @@ final class SourceConfig extends AbstractConfig {
     try {
       var unused = applyFilter(FeedOptions.fromLatest());
     } catch (IllegalArgumentException exception) {
-      throw new ConflictException(PREFIXES, "or " + KINDS + " is invalid: " + exception.getMessage());
+      throw new ConflictException(
+          PREFIXES, "or " + KINDS + " is invalid: " + exception.getMessage());
     }
   }
 
@@ -161,7 +216,8 @@ final class SourceConfig extends AbstractConfig {
   }
 
   private static List<Change.Kind> parseKinds(List<?> names) {
-    List<String> knownNames = Arrays.stream(Change.Kind.values()).map(SourceConfig::formatKind).toList();
+    List<String> knownNames =
+        Arrays.stream(Change.Kind.values()).map(SourceConfig::formatKind).toList();
     if (!knownNames.containsAll(names)) {
       throw new IllegalArgumentException("expected kinds among " + knownNames);
     }

@@ -18,8 +18,8 @@ import org.apache.kafka.connect.source.ExactlyOnceSupport;
 import org.apache.kafka.connect.source.SourceConnector;
 
 /**
- * Copies Tenure's change feed to a topic. The cursors are Connect's offsets, so a worker with {@code
- * exactly.once.source.support=enabled} commits them in the transaction of their records.
+ * Copies Tenure's change feed to a topic. The cursors are Connect's offsets, so a worker with
+ * {@code exactly.once.source.support=enabled} commits them in the transaction of their records.
  */
 public final class TenureSourceConnector extends SourceConnector {
   private Map<String, String> settings = Map.of();
@@ -78,7 +78,9 @@ public final class TenureSourceConnector extends SourceConnector {
   @Override
   public List<Map<String, String>> taskConfigs(int maxTasks) {
     int taskCount = Math.min(maxTasks, Shard.MAX_COUNT);
-    return IntStream.range(0, taskCount).mapToObj(task -> createTaskSettings(task, taskCount)).toList();
+    return IntStream.range(0, taskCount)
+        .mapToObj(task -> createTaskSettings(task, taskCount))
+        .toList();
   }
 
   private Map<String, String> createTaskSettings(int task, int taskCount) {
@@ -93,12 +95,15 @@ public final class TenureSourceConnector extends SourceConnector {
 
   /** Accepts null, which resets a shard, and any cursor that covers the shard. */
   @Override
-  public boolean alterOffsets(Map<String, String> candidate, Map<Map<String, ?>, Map<String, ?>> offsets) {
+  public boolean alterOffsets(
+      Map<String, String> candidate, Map<Map<String, ?>, Map<String, ?>> offsets) {
     try {
       offsets.forEach(
           (sourcePartition, offset) -> {
             if (offset != null) {
-              var unused = Shard.parseCursor(offset).selectPartitions(List.of(Shard.parseIndex(sourcePartition)));
+              var unused =
+                  Shard.parseCursor(offset)
+                      .selectPartitions(List.of(Shard.parseIndex(sourcePartition)));
             }
           });
       return true;

@@ -15,7 +15,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Delivers some shards of the feed. It waits while Tenure is unavailable, and fails on any other error. */
+/**
+ * Delivers some shards of the feed. It waits while Tenure is unavailable, and fails on any other
+ * error.
+ */
 public final class TenureSourceTask extends SourceTask {
   /** The task's setting with the indexes of its shards. */
   static final String SHARDS = "tenure.task.shards";
@@ -48,8 +51,11 @@ public final class TenureSourceTask extends SourceTask {
       }
     } catch (TenureException exception) {
       switch (exception.getCode()) {
-        case UNAVAILABLE, OVERLOADED -> LOG.warn("Cannot read the feed, retrying: {}", exception.getMessage());
-        default -> throw new ConnectException(exception.getCode() + ": " + exception.getMessage(), exception);
+        case UNAVAILABLE, OVERLOADED ->
+            LOG.warn("Cannot read the feed, retrying: {}", exception.getMessage());
+        default ->
+            throw new ConnectException(
+                exception.getCode() + ": " + exception.getMessage(), exception);
       }
     }
     Thread.sleep(RETRY_DELAY.toMillis());
@@ -69,7 +75,9 @@ public final class TenureSourceTask extends SourceTask {
             .filter(index -> index < partitionCount)
             .map(index -> Shard.create(index, partitionCount))
             .toList();
-    return shards.isEmpty() ? null : new ShardReader(client, config, shards, context.offsetStorageReader());
+    return shards.isEmpty()
+        ? null
+        : new ShardReader(client, config, shards, context.offsetStorageReader());
   }
 
   /** A worker calls this on the thread that polls. Closing the client closes its reader. */

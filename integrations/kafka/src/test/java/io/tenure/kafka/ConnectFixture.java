@@ -82,7 +82,8 @@ final class ConnectFixture implements AutoCloseable {
   void killTask() {
     waitUntil(TaskFaults.killTask()::isDone);
     waitUntil(() -> listTasks().stream().anyMatch(task -> task.state().equals("FAILED")));
-    waitUntil(() -> tryRequest(() -> connect.restartConnectorAndTasks(CONNECTOR, true, true, false)));
+    waitUntil(
+        () -> tryRequest(() -> connect.restartConnectorAndTasks(CONNECTOR, true, true, false)));
     waitUntilRunning();
   }
 
@@ -105,7 +106,8 @@ final class ConnectFixture implements AutoCloseable {
     waitUntil(
         () -> {
           List<ConnectorStateInfo.TaskState> tasks = listTasks();
-          return tasks.size() == taskCount && tasks.stream().allMatch(task -> task.state().equals("RUNNING"));
+          return tasks.size() == taskCount
+              && tasks.stream().allMatch(task -> task.state().equals("RUNNING"));
         });
   }
 

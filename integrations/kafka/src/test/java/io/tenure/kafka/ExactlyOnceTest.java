@@ -27,7 +27,8 @@ class ExactlyOnceTest {
   @Test
   void deliversEachAcknowledgedWriteOnceThroughKilledTasksAndAFailover() throws Exception {
     try (LocalCluster tenure =
-            LocalCluster.open(directory, ClusterLayout.createOnFreePorts(3, 1, 130), Map.of(), List.of());
+            LocalCluster.open(
+                directory, ClusterLayout.createOnFreePorts(3, 1, 130), Map.of(), List.of());
         ConnectFixture connect = new ConnectFixture(2);
         TopicAudit audit = new TopicAudit(connect.getCluster().kafka())) {
       tenure.start();
@@ -35,7 +36,8 @@ class ExactlyOnceTest {
           TenureClient.connect(tenure.createClientOptions().callTimeout(Duration.ofSeconds(30)))) {
         AtomicBoolean stopped = new AtomicBoolean();
         CompletableFuture<Long> writeCount =
-            CompletableFuture.supplyAsync(() -> writeKeys(client, stopped), Thread.ofPlatform().daemon()::start);
+            CompletableFuture.supplyAsync(
+                () -> writeKeys(client, stopped), Thread.ofPlatform().daemon()::start);
         try {
           connect.startConnector(tenure.getEndpoints(), 2);
           for (Runnable fault :

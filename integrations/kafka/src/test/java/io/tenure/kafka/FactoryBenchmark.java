@@ -28,7 +28,8 @@ import picocli.CommandLine.Option;
 @Command(
     name = "bench/kafka",
     description =
-        "Runs factory on three nodes, copies the feed to Kafka, and checks that every change arrives once.",
+        "Runs factory on three nodes, copies the feed to Kafka, and checks that every change"
+            + " arrives once.",
     showDefaultValues = true)
 public final class FactoryBenchmark implements Callable<Integer> {
   /** Outlasts the leases that the load leaves behind. */
@@ -54,7 +55,9 @@ public final class FactoryBenchmark implements Callable<Integer> {
   @Option(names = "--tasks", description = "The connector's task count.")
   int taskCount = 2;
 
-  @Option(names = "--faults", description = "Kill tasks, a worker process and a node during the load.")
+  @Option(
+      names = "--faults",
+      description = "Kill tasks, a worker process and a node during the load.")
   boolean faults;
 
   public static void main(String[] arguments) {
@@ -66,7 +69,10 @@ public final class FactoryBenchmark implements Callable<Integer> {
     Path directory = Files.createTempDirectory("tenure-kafka");
     try (LocalCluster tenure =
             LocalCluster.open(
-                directory.resolve("cluster"), ClusterLayout.createOnFreePorts(3, 1, partitionCount), Map.of(), List.of());
+                directory.resolve("cluster"),
+                ClusterLayout.createOnFreePorts(3, 1, partitionCount),
+                Map.of(),
+                List.of());
         ConnectFixture connect = new ConnectFixture(1);
         TopicAudit audit = new TopicAudit(connect.getCluster().kafka())) {
       tenure.start();
@@ -129,7 +135,8 @@ public final class FactoryBenchmark implements Callable<Integer> {
     }
   }
 
-  private void injectFaults(LocalCluster tenure, ConnectFixture connect, Path directory, Process load) throws Exception {
+  private void injectFaults(
+      LocalCluster tenure, ConnectFixture connect, Path directory, Process load) throws Exception {
     LocalProcess node = tenure.getNodes().getFirst();
     startFault("a task fails", load);
     connect.killTask();
@@ -143,10 +150,14 @@ public final class FactoryBenchmark implements Callable<Integer> {
       String address = ports.getAddress(0).toString();
       Process worker = startWorker(connect, directory, address);
       waitUntil(
-          () -> connect.listTasks().stream().anyMatch(task -> task.workerId().equals(address) && task.state().equals("RUNNING")));
+          () ->
+              connect.listTasks().stream()
+                  .anyMatch(
+                      task -> task.workerId().equals(address) && task.state().equals("RUNNING")));
       startFault("that worker gets SIGKILL", load);
       worker.destroyForcibly();
-      waitUntil(() -> connect.listTasks().stream().noneMatch(task -> task.workerId().equals(address)));
+      waitUntil(
+          () -> connect.listTasks().stream().noneMatch(task -> task.workerId().equals(address)));
     }
     startFault("the task count changes", load);
     connect.setTaskCount(taskCount + 1);
@@ -162,7 +173,8 @@ public final class FactoryBenchmark implements Callable<Integer> {
   }
 
   /** The worker's class path has none of Tenure's modules, so it must load them from the plugin. */
-  private Process startWorker(ConnectFixture connect, Path directory, String address) throws IOException {
+  private Process startWorker(ConnectFixture connect, Path directory, String address)
+      throws IOException {
     Path module = checkout.resolve("integrations/kafka/target");
     Path plugins = Files.createDirectory(directory.resolve("plugins"));
     Files.createSymbolicLink(plugins.resolve("tenure"), module.resolve("lib"));
@@ -172,8 +184,12 @@ public final class FactoryBenchmark implements Callable<Integer> {
     settings.put("plugin.path", plugins.toString());
     Path settingsFile = directory.resolve("worker.properties");
     Files.write(settingsFile, settings.entrySet().stream().map(Object::toString).toList());
-    List<String> classPath = new ArrayList<>(List.of(System.getProperty("java.class.path").split(File.pathSeparator)));
-    classPath.removeIf(entry -> entry.contains("netty") || (Path.of(entry).startsWith(checkout) && !entry.endsWith("test-classes")));
+    List<String> classPath =
+        new ArrayList<>(List.of(System.getProperty("java.class.path").split(File.pathSeparator)));
+    classPath.removeIf(
+        entry ->
+            entry.contains("netty")
+                || (Path.of(entry).startsWith(checkout) && !entry.endsWith("test-classes")));
     return new ProcessBuilder(
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),
             "-Xmx1g",

@@ -34,7 +34,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Runs tasks without a worker, so that a test chooses the record at which offsets are committed. */
+/**
+ * Runs tasks without a worker, so that a test chooses the record at which offsets are committed.
+ */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class TenureSourceTaskTest {
   private static final int PARTITION_COUNT = 70;
@@ -44,7 +46,8 @@ class TenureSourceTaskTest {
 
   private final Map<Map<String, ?>, Map<String, Object>> offsets = new HashMap<>();
   private final Map<String, String> settings =
-      new HashMap<>(Map.of(SourceConfig.ENDPOINTS, cluster.getEndpoints(), SourceConfig.TOPIC, "changes"));
+      new HashMap<>(
+          Map.of(SourceConfig.ENDPOINTS, cluster.getEndpoints(), SourceConfig.TOPIC, "changes"));
 
   @BeforeAll
   static void startCluster() throws Exception {
@@ -65,8 +68,14 @@ class TenureSourceTaskTest {
     settings.putAll(Map.of(SourceConfig.START, start, SourceConfig.PREFIXES, prefix));
     List<String> expectedKeys = new ArrayList<>();
     for (int tag = 0; tag < 4; tag++) {
-      List<String> keys = List.of(prefix + "{" + tag + "}a", prefix + "{" + tag + "}b", prefix + "{" + tag + "}c");
-      client.transaction().put(keys.get(0), "1").put(keys.get(1), "2").put(keys.get(2), "3").commit();
+      List<String> keys =
+          List.of(prefix + "{" + tag + "}a", prefix + "{" + tag + "}b", prefix + "{" + tag + "}c");
+      client
+          .transaction()
+          .put(keys.get(0), "1")
+          .put(keys.get(1), "2")
+          .put(keys.get(2), "3")
+          .commit();
       expectedKeys.addAll(keys);
     }
 
@@ -95,7 +104,8 @@ class TenureSourceTaskTest {
 
   @Test
   void savesCursorsThatPassedOnlyFilteredChanges() {
-    settings.putAll(Map.of(SourceConfig.PREFIXES, "absent/", SourceConfig.HEARTBEAT_INTERVAL, "100"));
+    settings.putAll(
+        Map.of(SourceConfig.PREFIXES, "absent/", SourceConfig.HEARTBEAT_INTERVAL, "100"));
     TenureSourceTask task = startTask(1, 0);
     try {
       task.poll().forEach(this::commitOffset);
@@ -105,7 +115,8 @@ class TenureSourceTaskTest {
       waitUntil(
           () -> {
             task.poll().forEach(this::commitOffset);
-            return FeedCursor.merge(offsets.values().stream().map(Shard::parseCursor).toList()).hasReached(end);
+            return FeedCursor.merge(offsets.values().stream().map(Shard::parseCursor).toList())
+                .hasReached(end);
           });
     } catch (InterruptedException exception) {
       throw new AssertionError(exception);
@@ -130,7 +141,13 @@ class TenureSourceTaskTest {
   @Test
   void formatsChangesAsStructsOrAsValuesWithTombstones() {
     settings.putAll(
-        Map.of(SourceConfig.START, "earliest", SourceConfig.PREFIXES, "{format}", SourceConfig.TOPIC_PARTITIONS, "7"));
+        Map.of(
+            SourceConfig.START,
+            "earliest",
+            SourceConfig.PREFIXES,
+            "{format}",
+            SourceConfig.TOPIC_PARTITIONS,
+            "7"));
     long token;
     try (Lock lock = client.acquireLock("{format}/lock", LockOptions.ttl(Duration.ofMinutes(1)))) {
       token = lock.fencingToken();
@@ -140,7 +157,9 @@ class TenureSourceTaskTest {
     byte[] value = "value".getBytes(StandardCharsets.UTF_8);
 
     List<SourceRecord> records = runTask(4);
-    assertThat(records).extracting(SourceRecord::kafkaPartition).containsOnly(client.getPartition("{format}") % 7);
+    assertThat(records)
+        .extracting(SourceRecord::kafkaPartition)
+        .containsOnly(client.getPartition("{format}") % 7);
     List<Struct> changes = records.stream().map(record -> (Struct) record.value()).toList();
     changes.forEach(Struct::validate);
     assertThat(changes)
@@ -173,7 +192,8 @@ class TenureSourceTaskTest {
 
     assertThat(connector.alterOffsets(settings, Map.of(shard, offset))).isTrue();
     assertThat(connector.alterOffsets(settings, Collections.singletonMap(shard, null))).isTrue();
-    assertThatThrownBy(() -> connector.alterOffsets(settings, Map.of(shard, Map.of("cursor", "AAAA"))))
+    assertThatThrownBy(
+            () -> connector.alterOffsets(settings, Map.of(shard, Map.of("cursor", "AAAA"))))
         .isInstanceOf(ConnectException.class);
     assertThatThrownBy(() -> connector.alterOffsets(settings, Map.of(Map.of("shard", 64), offset)))
         .hasMessageContaining("0 to 63");
@@ -222,7 +242,9 @@ class TenureSourceTaskTest {
           () -> {
             for (SourceRecord record : task.poll()) {
               commitOffset(record);
-              if (record.topic().equals("changes") && changes.add(record) && changes.size() == changeCount) {
+              if (record.topic().equals("changes")
+                  && changes.add(record)
+                  && changes.size() == changeCount) {
                 break;
               }
             }
@@ -269,7 +291,8 @@ class TenureSourceTaskTest {
     }
 
     @Override
-    public <T> Map<Map<String, T>, Map<String, Object>> offsets(Collection<Map<String, T>> partitions) {
+    public <T> Map<Map<String, T>, Map<String, Object>> offsets(
+        Collection<Map<String, T>> partitions) {
       Map<Map<String, T>, Map<String, Object>> result = new HashMap<>();
       partitions.forEach(partition -> result.put(partition, offset(partition)));
       return result;

@@ -40,7 +40,8 @@ final class TopicAudit implements AutoCloseable {
 
   TopicAudit(EmbeddedKafkaCluster kafka) {
     this.kafka = kafka;
-    consumption = CompletableFuture.runAsync(this::consumeTopic, Thread.ofPlatform().daemon()::start);
+    consumption =
+        CompletableFuture.runAsync(this::consumeTopic, Thread.ofPlatform().daemon()::start);
   }
 
   long getChangeCount() {
@@ -70,7 +71,8 @@ final class TopicAudit implements AutoCloseable {
     close();
     assertThat(getChangeCount()).isEqualTo(expectedCount);
     assertThat(expectedHashes.keySet())
-        .allMatch(partition -> expectedHashes.get(partition).equals(hashesByPartition.get(partition)));
+        .allMatch(
+            partition -> expectedHashes.get(partition).equals(hashesByPartition.get(partition)));
     return expectedCount;
   }
 
@@ -98,8 +100,10 @@ final class TopicAudit implements AutoCloseable {
     }
   }
 
-  private static boolean hasReached(KafkaConsumer<?, ?> consumer, Map<TopicPartition, Long> offsets) {
-    return offsets.entrySet().stream().allMatch(end -> consumer.position(end.getKey()) >= end.getValue());
+  private static boolean hasReached(
+      KafkaConsumer<?, ?> consumer, Map<TopicPartition, Long> offsets) {
+    return offsets.entrySet().stream()
+        .allMatch(end -> consumer.position(end.getKey()) >= end.getValue());
   }
 
   private KafkaConsumer<byte[], byte[]> openConsumer(String isolationLevel) {
@@ -121,14 +125,16 @@ final class TopicAudit implements AutoCloseable {
           change.get("id").textValue(),
           change.get("key").textValue(),
           change.get("value").isNull() ? new byte[0] : change.get("value").binaryValue());
-      lagMillis.recordValue(Math.max(0, System.currentTimeMillis() - change.get("time").longValue()));
+      lagMillis.recordValue(
+          Math.max(0, System.currentTimeMillis() - change.get("time").longValue()));
       changeCount.incrementAndGet();
     } catch (IOException exception) {
       throw new AssertionError(exception);
     }
   }
 
-  private static void addHash(Map<Integer, List<Long>> hashes, int partition, String id, String key, byte[] value) {
+  private static void addHash(
+      Map<Integer, List<Long>> hashes, int partition, String id, String key, byte[] value) {
     hashes
         .computeIfAbsent(partition, _ -> new ArrayList<>())
         .add(((long) (id + key).hashCode() << 32) + Arrays.hashCode(value));
