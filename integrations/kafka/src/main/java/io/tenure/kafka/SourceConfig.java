@@ -16,7 +16,6 @@ import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigDef.Importance;
 import org.apache.kafka.common.config.ConfigDef.Range;
-import org.apache.kafka.common.config.ConfigDef.Type;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.config.types.Password;
 import org.jspecify.annotations.Nullable;
@@ -46,41 +45,41 @@ final class SourceConfig extends AbstractConfig {
       new ConfigDef()
           .define(
               ENDPOINTS,
-              Type.STRING,
+              ConfigDef.Type.STRING,
               ConfigDef.NO_DEFAULT_VALUE,
               createValidator(String.class, ClientOptions::endpoints),
               Importance.HIGH,
               "Some nodes or gateways, as HOST:PORT,...")
           .define(
               TOPIC,
-              Type.STRING,
+              ConfigDef.Type.STRING,
               ConfigDef.NO_DEFAULT_VALUE,
               createValidator(String.class, SourceConfig::checkTopic),
               Importance.HIGH,
               "The topic of the changes.")
           .define(
               START,
-              Type.STRING,
+              ConfigDef.Type.STRING,
               "snapshot",
               createValidator(String.class, FeedOptions::parseStart),
               Importance.HIGH,
               "Where a connector without offsets starts: snapshot, earliest, latest or a time.")
           .define(
               PREFIXES,
-              Type.LIST,
+              ConfigDef.Type.LIST,
               "",
               Importance.MEDIUM,
               "Only keys and lock names with one of these prefixes.")
           .define(
               KINDS,
-              Type.LIST,
+              ConfigDef.Type.LIST,
               "",
               createValidator(List.class, SourceConfig::parseKinds),
               Importance.MEDIUM,
               "Only changes of these kinds, such as put,delete.")
           .define(
               FORMAT,
-              Type.STRING,
+              ConfigDef.Type.STRING,
               CHANGE_FORMAT,
               ConfigDef.ValidString.in(CHANGE_FORMAT, VALUE_FORMAT),
               Importance.MEDIUM,
@@ -88,7 +87,7 @@ final class SourceConfig extends AbstractConfig {
                   + " delete.")
           .define(
               TOPIC_PARTITIONS,
-              Type.INT,
+              ConfigDef.Type.INT,
               0,
               Range.atLeast(0),
               Importance.MEDIUM,
@@ -96,38 +95,39 @@ final class SourceConfig extends AbstractConfig {
                   + " producer partitions by key.")
           .define(
               SNAPSHOT_IF_EXPIRED,
-              Type.BOOLEAN,
+              ConfigDef.Type.BOOLEAN,
               false,
               Importance.LOW,
               "Whether an expired cursor continues with a history_gap and a snapshot, instead of"
                   + " failing the task.")
           .define(
               HEARTBEAT_TOPIC,
-              Type.STRING,
+              ConfigDef.Type.STRING,
               null,
               createValidator(String.class, SourceConfig::checkTopic),
               Importance.LOW,
               "The topic of the records that only carry offsets. Default: TOPIC-heartbeat.")
           .define(
               HEARTBEAT_INTERVAL,
-              Type.LONG,
+              ConfigDef.Type.LONG,
               10_000,
               Range.between(100, 3_600_000),
               Importance.LOW,
               "How often cursors that passed only filtered changes are saved.")
           .define(
               CA_FILE,
-              Type.STRING,
+              ConfigDef.Type.STRING,
               null,
               Importance.MEDIUM,
               "The cluster's ca.pem on each worker. It enables TLS.")
           .define(
               CERTIFICATE_FILE,
-              Type.STRING,
+              ConfigDef.Type.STRING,
               null,
               Importance.MEDIUM,
               "A client certificate with its key, on each worker.")
-          .define(ACCESS_TOKEN, Type.PASSWORD, null, Importance.MEDIUM, "An access token.");
+          .define(
+              ACCESS_TOKEN, ConfigDef.Type.PASSWORD, null, Importance.MEDIUM, "An access token.");
 
   /** A setting that is valid by itself, but not beside the others. */
   static final class ConflictException extends ConfigException {
@@ -161,7 +161,7 @@ final class SourceConfig extends AbstractConfig {
       throw new ConflictException(HEARTBEAT_TOPIC, "must differ from " + TOPIC);
     }
     try {
-      var unused = applyFilter(FeedOptions.fromLatest());
+      applyFilter(FeedOptions.fromLatest());
     } catch (IllegalArgumentException exception) {
       throw new ConflictException(
           PREFIXES, "or " + KINDS + " is invalid: " + exception.getMessage());
@@ -221,7 +221,9 @@ final class SourceConfig extends AbstractConfig {
     if (!knownNames.containsAll(names)) {
       throw new IllegalArgumentException("expected kinds among " + knownNames);
     }
-    return names.stream().map(name -> Change.Kind.values()[knownNames.indexOf(name)]).toList();
+    return Arrays.stream(Change.Kind.values())
+        .filter(kind -> names.contains(formatKind(kind)))
+        .toList();
   }
 
   private static void checkTopic(String name) {

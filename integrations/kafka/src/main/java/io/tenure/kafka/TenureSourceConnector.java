@@ -101,9 +101,8 @@ public final class TenureSourceConnector extends SourceConnector {
       offsets.forEach(
           (sourcePartition, offset) -> {
             if (offset != null) {
-              var unused =
-                  Shard.parseCursor(offset)
-                      .selectPartitions(List.of(Shard.parseIndex(sourcePartition)));
+              Shard.parseCursor(offset)
+                  .selectPartitions(List.of(Shard.parseIndex(sourcePartition)));
             }
           });
       return true;
