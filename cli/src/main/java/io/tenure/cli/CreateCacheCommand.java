@@ -56,6 +56,9 @@ final class CreateCacheCommand implements Callable<Integer> {
             "-cp",
             System.getProperty("java.class.path"),
             "-XX:AOTCacheOutput=" + outputFile,
+            // Adapters are machine code for this CPU, and an image takes the cache to others.
+            "-XX:+UnlockDiagnosticVMOptions",
+            "-XX:-AOTAdapterCaching",
             "-XX:+UseSerialGC",
             "-Xmx1g");
     ProcessBuilder builder =
