@@ -34,7 +34,8 @@ final class VariantCatalog {
             PlacementVariants.listVariants(),
             FencingVariants.listVariants(),
             FencedWriteVariants.listVariants(),
-            RestartVariants.listVariants())
+            RestartVariants.listVariants(),
+            SiteVariants.listVariants())
         .flatMap(List::stream)
         .filter(variant -> SCENARIO_PATTERN.matcher(variant.scenario()).find())
         .toList();
