@@ -124,10 +124,12 @@ final class FloorController {
     }
   }
 
-  /** A standby's primary confirms deletions, but only copies the floor (S1). */
+  /**
+   * The primary of a standby or a retired site confirms deletions, but raises no floor (S1, S4).
+   */
   private boolean isActing() {
     return primary.isServing()
-        || (service.getMap().getMode().site().isStandby() && primary.isEstablished());
+        || (service.getMap().getMode().site().isPassive() && primary.isEstablished());
   }
 
   private void startPoll() {

@@ -219,6 +219,9 @@ public final class SitePairRun {
 
   private void wipeStandbyNode() {
     SimulatedCluster standby = pair.getStandby();
+    if (SitePair.getState(standby).role() != SiteRole.STANDBY) {
+      return; // A sealed site completes no move.
+    }
     FaultInjector faults = Objects.requireNonNull(faultsBySite.get(standby));
     faults.pauseFaults(/* restartsServers= */ true);
     awaitCondition("the standby is replicated", () -> isReplicated(standby));

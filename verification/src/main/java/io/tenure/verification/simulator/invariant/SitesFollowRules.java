@@ -80,6 +80,9 @@ public final class SitesFollowRules extends Invariant {
         node,
         record,
         partition);
+    if (record.getIndex() <= getCommitIndexes(node)[partition]) {
+      return; // A snapshot covers it.
+    }
     for (RecordId dependency : listDependencies(record)) {
       checkCondition(
           getCommitIndexes(node)[dependency.partition()] >= dependency.index(),

@@ -1,8 +1,23 @@
 package io.tenure.verification.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.tenure.client.Change;
+import io.tenure.client.FeedBatch;
+import io.tenure.client.FeedReader;
+import io.tenure.client.Lock;
+import io.tenure.client.LockOptions;
+import io.tenure.client.TenureClient;
+import io.tenure.verification.simulator.ClusterSpec;
+import io.tenure.verification.simulator.SimulatedClient;
+import io.tenure.verification.simulator.SimulatedCluster;
+import io.tenure.verification.simulator.SitePair;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** Two sites that are 60 ms apart, with two partitions whose primaries are on different nodes. */
 final class SiteScenario {
@@ -32,13 +47,17 @@ final class SiteScenario {
     pair.startStandby();
     pair.setLinkDelay(Duration.ofMillis(30));
     pair.awaitStandby();
+    // The active site learns of that with the managers' next exchange.
+    cluster.runFor(Duration.ofSeconds(2));
     return this;
   }
 
   /** Connects a client that reaches only {@code site}. */
   TenureClient connectLocalClient(SimulatedCluster site) {
     SimulatedClient host = site.startClient(site.createClientOptions());
-    pair.getSites().stream().filter(other -> !other.equals(site)).forEach(other -> cluster.partitionNetwork(List.of(host), other.getServers()));
+    pair.getSites().stream()
+        .filter(other -> !other.equals(site))
+        .forEach(other -> cluster.partitionNetwork(List.of(host), other.getServers()));
     return cluster.awaitResult(host.getConnection());
   }
 
@@ -52,7 +71,8 @@ final class SiteScenario {
 
   /** Cuts the standby's nodes off from the active primary of {@code partition}. */
   void blockCopy(int partition) {
-    cluster.partitionNetwork(List.of(pair.getActive().getPrimary(partition)), pair.getStandby().getNodes());
+    cluster.partitionNetwork(
+        List.of(pair.getActive().getPrimary(partition)), pair.getStandby().getNodes());
   }
 
   /** Returns the keys of the next {@code count} changes. */
@@ -74,11 +94,15 @@ final class SiteScenario {
   Lock awaitLock(TenureClient holder, String name) {
     long deadlineNanos = cluster.getNanos() + Duration.ofMinutes(2).toNanos();
     while (true) {
-      Optional<Lock> lock = cluster.awaitResult(acquireLock(holder, name).handle((granted, _) -> Optional.ofNullable(granted)));
+      Optional<Lock> lock =
+          cluster.awaitResult(
+              acquireLock(holder, name).handle((granted, _) -> Optional.ofNullable(granted)));
       if (lock.isPresent()) {
         return lock.orElseThrow();
       }
-      assertThat(cluster.getNanos()).as("time without a grant of %s", name).isLessThan(deadlineNanos);
+      assertThat(cluster.getNanos())
+          .as("time without a grant of %s", name)
+          .isLessThan(deadlineNanos);
       cluster.runFor(Duration.ofMillis(100));
     }
   }
