@@ -82,7 +82,8 @@ final class FrameGenerator {
                 "io.tenure.core.replication.message",
                 "io.tenure.core.heartbeat",
                 "io.tenure.core.fence",
-                "io.tenure.core.history")
+                "io.tenure.core.history",
+                "io.tenure.core.standby")
             .stream()
             .filter(type -> type.isRecord() && type.isAssignableTo(Message.class))
             .sorted(Comparator.comparing(JavaClass::getName))
