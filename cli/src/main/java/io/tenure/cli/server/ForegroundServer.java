@@ -87,7 +87,7 @@ final class ForegroundServer {
         http.ifPresent(ForegroundServer::drainAfterRejection);
         throw new ConfigurationException(String.valueOf(cause.getMessage()));
       }
-      LOG.error("Halting after an unrecoverable failure", exception.getCause());
+      LOG.error("Stopping after an unrecoverable failure", exception.getCause());
       throw new CommandException(ExitCodes.UNAVAILABLE, String.valueOf(exception.getCause()));
     }
   }
