@@ -43,8 +43,8 @@ def count_events(tracepoints: Mapping[str, Sequence[str]], target_option: str, t
         counts[labels[event]] += int(count) if count.isdigit() else 0
 
 
-def find_loop_thread(process_id: int) -> int:
-    return next(int(task.name) for task in Path(f"/proc/{process_id}/task").iterdir() if (task / "comm").read_text().strip().endswith("-loop"))
+def find_loop_threads(process_id: int) -> list[int]:
+    return [int(task.name) for task in Path(f"/proc/{process_id}/task").iterdir() if (task / "comm").read_text().strip().endswith("-loop")]
 
 
 def fetch_profiler() -> Path:

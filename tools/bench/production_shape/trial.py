@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import Any, TextIO
 
 from .cluster import NODE_COUNT, Cluster, pin_command
-from .probes import LOOP_TRACEPOINTS, NODE_TRACEPOINTS, count_events, find_loop_thread, profile_process
+from .probes import LOOP_TRACEPOINTS, NODE_TRACEPOINTS, count_events, find_loop_threads, profile_process
 from .stalls import find_critical_threads, print_stalls, record_trace
 from .usage import COMPONENTS, Sampler, read_collector_stalls, select_cause
 
@@ -119,7 +119,7 @@ def run_trial(cluster: Cluster, generator: Generator, probes: Probes, rate_per_c
         if cluster.shape.nodes_per_host > 1:
             print_host_costs(cluster, sampler)
         if counts:
-            print_counts(trial, counts)
+            print_counts(trial, NODE_COUNT * cluster.shape.nodes_per_host, counts)
         print_slow_seconds(trial, sampler, cluster)
         if probes.stalls:
             print_stalls(roles, Path(output_directory))
@@ -140,15 +140,15 @@ def start_probes(probes: Probes, cluster: Cluster, generator_ids: dict[str, int]
             if name in probes.profiled_processes:
                 cleanup.enter_context(profile_process(process_id, probes.profile_event, probes.profile_directory / f"{name}-{label}.collapsed"))
     if probes.counters:
-        cleanup.enter_context(count_events(LOOP_TRACEPOINTS, "--tid", [find_loop_thread(process_id) for process_id in node_ids], counts))
+        cleanup.enter_context(count_events(LOOP_TRACEPOINTS, "--tid", [thread_id for process_id in node_ids for thread_id in find_loop_threads(process_id)], counts))
         cleanup.enter_context(count_events(NODE_TRACEPOINTS, "--pid", node_ids, counts))
         start_time = time.monotonic()
         cleanup.callback(lambda: counts.update(millis=round((time.monotonic() - start_time) * 1000)))
 
 
-def print_counts(trial: Trial, counts: collections.Counter[str]) -> None:
+def print_counts(trial: Trial, loop_count: int, counts: collections.Counter[str]) -> None:
     operation_count = max(1, trial.summary["ops_per_second"] * counts["millis"] / 1000)
-    print(f"  a loop polls every {NODE_COUNT * counts['millis'] * 1000 / max(1, counts['polls']):.0f} us. Per 100 operations:",
+    print(f"  a loop polls every {loop_count * counts['millis'] * 1000 / max(1, counts['polls']):.0f} us. Per 100 operations:",
           ", ".join(f"{label} {100 * counts[label] / operation_count:.1f}" for label in (*LOOP_TRACEPOINTS, *NODE_TRACEPOINTS)))
 
 
