@@ -11,6 +11,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -20,6 +21,7 @@ import java.util.stream.Collectors;
  */
 public final class HostCheck {
   private static final int JVM_TIMEOUT_SECONDS = 30;
+  private static final int CPUS_PER_NODE = 2;
 
   private final ClusterFile file;
   private final ClusterFile.Host host;
@@ -54,6 +56,17 @@ public final class HostCheck {
       throw new IllegalArgumentException(
           "host %s: %s".formatted(host.name, exception.getMessage()), exception);
     }
+  }
+
+  /** Returns a warning if the host's nodes can use at most half of {@code cpuCount} CPUs. */
+  public Optional<String> findIdleCpuWarning(int cpuCount) {
+    int nodeCount = file.countNodes(host);
+    int recommendedCount = Math.min(cpuCount / CPUS_PER_NODE, NodeGroupLayout.MAX_NODE_COUNT);
+    return nodeCount == 0 || recommendedCount < 2 * nodeCount
+        ? Optional.empty()
+        : Optional.of(
+            "warning: the nodes of host %s use about %d of this machine's %d CPUs; 'nodes_per_host: %d' would use all"
+                .formatted(host.name, CPUS_PER_NODE * nodeCount, cpuCount, recommendedCount));
   }
 
   /** Checks this machine's address, security files and JVM. Its processes may be running. */

@@ -60,7 +60,11 @@ final class HostCheckCommand implements Callable<Integer> {
               host.gateway ? "yes" : "-"));
     }
     if (name != null) {
-      new HostCheck(file, file.getHost(name), /* local= */ true).checkMachine();
+      HostCheck check = new HostCheck(file, file.getHost(name), /* local= */ true);
+      check.checkMachine();
+      check
+          .findIdleCpuWarning(Runtime.getRuntime().availableProcessors())
+          .ifPresent(spec.commandLine().getErr()::println);
     }
     PrintWriter out = spec.commandLine().getOut();
     PlainText.printTable(out, rows);

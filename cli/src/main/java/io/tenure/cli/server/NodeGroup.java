@@ -5,7 +5,9 @@ import io.tenure.cli.local.NodeGroupLayout;
 import io.tenure.cli.local.Restarter;
 import io.tenure.runtime.ProcessLimits;
 import io.tenure.server.process.ConfigurationException;
+import io.tenure.server.process.DataDirectory;
 import io.tenure.server.process.ThreadScheduler;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -34,11 +36,12 @@ final class NodeGroup {
   }
 
   /**
-   * Runs the nodes until a signal or a stuck node halts the JVM.
+   * Runs the nodes until a signal, a stuck node or a change of {@code processDirectory} halts the
+   * JVM.
    *
    * @throws ConfigurationException once every node has refused its configuration
    */
-  int superviseNodes() throws InterruptedException {
+  int superviseNodes(DataDirectory processDirectory) throws InterruptedException {
     ForegroundServer.handleSignals(() -> refused, this::stopNodes);
     if (ProcessLimits.getDescriptorShare() < NodeGroupLayout.MIN_DESCRIPTORS_PER_NODE) {
       LOG.warn(
@@ -52,6 +55,7 @@ final class NodeGroup {
         () -> nodes.stream().map(GroupNode::findProcess).filter(Objects::nonNull).toList());
     while (pollNodes()) {
       nodes.stream().filter(GroupNode::isStuck).findFirst().ifPresent(this::haltForStuckNode);
+      checkDirectory(processDirectory);
       Thread.sleep(Restarter.POLL_INTERVAL);
     }
     refused = true;
@@ -61,6 +65,18 @@ final class NodeGroup {
 
   private synchronized boolean pollNodes() {
     return stopping || Restarter.pollServers(restarters);
+  }
+
+  /**
+   * A volume that is mounted late hides the pid file and the log, which a new process recreates.
+   */
+  private void checkDirectory(DataDirectory processDirectory) {
+    try {
+      processDirectory.checkPath();
+    } catch (IOException failure) {
+      LOG.error("The process ends: {}", failure.getMessage());
+      ForegroundServer.stopAndHalt(this::stopNodes, ExitCodes.UNAVAILABLE);
+    }
   }
 
   /** A thread cannot be killed, so the others hand their primaries over and all start again. */

@@ -7,6 +7,7 @@ import io.tenure.protocol.Limits;
 import io.tenure.runtime.Address;
 import io.tenure.runtime.ProcessLimits;
 import io.tenure.server.process.ConfigurationException;
+import io.tenure.server.process.DataDirectory;
 import io.tenure.server.process.HugePages;
 import io.tenure.server.process.NodeConfig;
 import io.tenure.server.process.NodeProcess;
@@ -137,8 +138,9 @@ final class NodeRunCommand implements ServerCommand {
     }
     httpOptions.checkPortRanges(listenAddress, count);
     prepareProcess();
-    try (var _ = ServerProcess.lockWithDiskSpace(layout.getProcessDirectory())) {
-      return new NodeGroup(launchers, this::reportFailure).superviseNodes();
+    try (DataDirectory processDirectory =
+        ServerProcess.lockWithDiskSpace(layout.getProcessDirectory())) {
+      return new NodeGroup(launchers, this::reportFailure).superviseNodes(processDirectory);
     }
   }
 

@@ -84,6 +84,15 @@ class ClusterFileTest {
         .withMessageContaining("352 MiB for each of 4 nodes");
   }
 
+  @Test
+  void warnsIfTheNodesLeaveHalfOfTheCpusIdle() throws IOException {
+    ClusterFile file = readFile(VALID_FILE);
+    HostCheck check = new HostCheck(file, file.getHost("a"), /* local= */ true);
+
+    assertThat(check.findIdleCpuWarning(7)).isEmpty();
+    assertThat(check.findIdleCpuWarning(32).orElseThrow()).contains("'nodes_per_host: 16'");
+  }
+
   private ClusterFile readFile(String content) throws IOException {
     return ClusterFile.readFile(Files.writeString(directory.resolve("cluster.yaml"), content));
   }

@@ -128,6 +128,35 @@ class NodeGroupTest {
   }
 
   @Test
+  void startsOtherNodesBesideAHungDiskAndExitsIfItsNodeCannotStop() throws Exception {
+    // Opening a pipe without a reader blocks.
+    Path lockFile = Files.createDirectory(directory.resolve("node-0")).resolve("tenure.lock");
+    assertThat(new ProcessBuilder("mkfifo", lockFile.toString()).start().waitFor()).isZero();
+    Process process = startNodes("--nodes=2");
+    waitUntil(() -> fetchPath(1, "/healthz").contains("ok"));
+    Path marker = Files.createFile(directory.resolve("node-1.stopped"));
+    waitUntil(() -> !Files.exists(directory.resolve("node-1/pid")));
+    Files.delete(marker);
+    waitUntil(() -> fetchPath(1, "/healthz").contains("ok"));
+
+    Files.createFile(directory.resolve("node-0.stopping"));
+
+    assertThat(process.waitFor()).isEqualTo(ExitCodes.UNAVAILABLE);
+    assertThat(process.inputReader().lines())
+        .anyMatch(line -> line.contains("a-0 has not stopped"));
+  }
+
+  @Test
+  void exitsWithCode3WhenItsOwnDirectoryIsReplaced() throws Exception {
+    Process process = startNodes("--nodes=2");
+    waitUntil(() -> fetchPath(1, "/healthz").contains("ok"));
+
+    Files.move(directory.resolve("nodes"), directory.resolve("moved"));
+
+    assertThat(process.waitFor()).isEqualTo(ExitCodes.UNAVAILABLE);
+  }
+
+  @Test
   void checksSettingsAgainstOneNodesShareOfTheHeap() throws Exception {
     Process node = startNodes("--nodes=2", "--set=row_cache_bytes=150MiB");
 

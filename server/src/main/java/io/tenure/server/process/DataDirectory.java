@@ -32,7 +32,7 @@ public final class DataDirectory implements Closeable {
    *
    * @throws ConfigurationException if it is locked already
    */
-  public static synchronized DataDirectory lockDirectory(Path path) throws IOException {
+  public static DataDirectory lockDirectory(Path path) throws IOException {
     checkLinks(path);
     if (FileStatus.exists(path) && !FileStatus.isDirectory(path)) {
       throw new ConfigurationException("data directory %s is not a directory".formatted(path));

@@ -5,16 +5,19 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.HashSet;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** An exclusive lock on the empty file {@code tenure.lock} of a directory. */
 final class LockFile implements Closeable {
   static final String NAME = "tenure.lock";
 
-  /** Closing any descriptor of a file drops this JVM's lock on it, so none is opened twice. */
-  private static final Set<Path> LOCKED_PATHS = new HashSet<>();
+  /**
+   * Closing any descriptor of a file drops this JVM's lock on it, so none is opened twice. No
+   * monitor is held during I/O, because one node's hung disk must not block the others.
+   */
+  private static final Set<Path> LOCKED_PATHS = ConcurrentHashMap.newKeySet();
 
   private final Path path;
   private final FileChannel channel;
@@ -25,26 +28,28 @@ final class LockFile implements Closeable {
   }
 
   /** Locks {@code directory}, which must exist, or returns null if it is locked already. */
-  static synchronized @Nullable LockFile tryLock(Path directory) throws IOException {
+  static @Nullable LockFile tryLock(Path directory) throws IOException {
     Path path = directory.toRealPath().resolve(NAME);
-    if (LOCKED_PATHS.contains(path)) {
+    if (!LOCKED_PATHS.add(path)) {
       return null;
     }
-    FileChannel channel =
-        FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-    boolean locked = false;
+    LockFile lock = null;
     try {
-      locked = channel.tryLock() != null;
+      FileChannel channel =
+          FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+      try {
+        lock = channel.tryLock() == null ? null : new LockFile(path, channel);
+      } finally {
+        if (lock == null) {
+          channel.close();
+        }
+      }
     } finally {
-      if (!locked) {
-        channel.close();
+      if (lock == null) {
+        LOCKED_PATHS.remove(path);
       }
     }
-    if (!locked) {
-      return null;
-    }
-    LOCKED_PATHS.add(path);
-    return new LockFile(path, channel);
+    return lock;
   }
 
   boolean isLocked() {
@@ -52,11 +57,12 @@ final class LockFile implements Closeable {
   }
 
   @Override
-  public void close() throws IOException {
-    synchronized (LockFile.class) {
-      if (isLocked()) {
-        LOCKED_PATHS.remove(path);
+  public synchronized void close() throws IOException {
+    if (isLocked()) {
+      try {
         channel.close();
+      } finally {
+        LOCKED_PATHS.remove(path);
       }
     }
   }

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tenure.core.NodeSettings;
 import io.tenure.core.manager.ClusterSettings;
 import io.tenure.core.manager.ManagerSettings;
+import io.tenure.core.node.Replicas;
 import io.tenure.core.store.UnreadableDataException;
+import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.runtime.Address;
 import io.tenure.server.raft.GroupClient;
 import io.tenure.storage.disk.FileSystemDirectory;
@@ -18,8 +20,11 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -144,6 +149,47 @@ class NodeProcessTest {
 
   private UUID readStoreId() throws IOException {
     return NodeIdentity.readFile(nodePath.resolve("identity")).storeId();
+  }
+
+  @Test
+  void failsOverABlockedLoopWhileItsProcessAndHeartbeatThreadRun(@TempDir Path directory)
+      throws Exception {
+    CountDownLatch release = new CountDownLatch(1);
+    try (NodeProcess first = NodeProcess.start(config);
+        NodeProcess second = startPeer(directory.resolve("second"));
+        NodeProcess third = startPeer(directory.resolve("third"))) {
+      List<NodeProcess> nodes = new ArrayList<>(List.of(first, second, third));
+      for (NodeProcess node : nodes) {
+        awaitRegistration(node);
+      }
+      NodeProcess primary = awaitPrimary(nodes);
+      nodes.remove(primary);
+      try {
+        var _ = primary.findParts().loop().submit(() -> release.await(1, TimeUnit.HOURS));
+
+        assertThat(awaitPrimary(nodes).isTerminated()).isFalse();
+      } finally {
+        release.countDown();
+      }
+    }
+  }
+
+  /** Waits until one of {@code nodes} is the primary of the partition in its own map. */
+  private static NodeProcess awaitPrimary(List<NodeProcess> nodes) throws Exception {
+    while (true) {
+      for (NodeProcess node : nodes) {
+        NodeProcess.Parts parts = node.findParts();
+        if (parts.loop().submit(() -> isPrimary(parts.assembly().node().getReplicas())).get()) {
+          return node;
+        }
+      }
+      Thread.sleep(20);
+    }
+  }
+
+  private static boolean isPrimary(Replicas replicas) {
+    PartitionConfig partition = replicas == null ? null : replicas.getMap().findConfig(0);
+    return partition != null && partition.primary().nodeId() == replicas.getNodeId();
   }
 
   @Test

@@ -156,6 +156,7 @@ final class RocksStateStore implements StateStore {
       linked |= FileStatus.isSymbolicLink(path.resolve(name));
     }
     loadNativeLibrary(path);
+    Files.deleteIfExists(path.resolve(Environment.getJniLibraryFileName("rocksdb")));
     DescriptorPath databasePath = DescriptorPath.open(path);
     RateLimiter rateLimiter = new RateLimiter(UNLIMITED_BYTES_PER_SECOND, REFILL_PERIOD_MICROS);
     FlushBarrier flushBarrier = new FlushBarrier(directory);
@@ -221,7 +222,6 @@ final class RocksStateStore implements StateStore {
       NativeCalls.skipExitHandlers();
       nativeLibraryLoaded = true;
     }
-    Files.deleteIfExists(directory.resolve(Environment.getJniLibraryFileName("rocksdb")));
   }
 
   /** Returns the memory for whole indexes and filters. The block cache holds partitioned ones. */
