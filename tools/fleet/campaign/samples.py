@@ -16,9 +16,13 @@ Sample = dict[str, float]
 
 
 def read_metrics(machine: Machine, port: int) -> dict[str, float]:
-    """Returns no metric for a process that does not answer."""
+    """Returns each series, and under a metric's bare name the sum over its labels. Returns nothing for a process that does not answer."""
     lines = machine.fetch_text(machine.address, port + HTTP_PORT_OFFSET, "/metrics").splitlines()
-    return {name.removeprefix("tenure_"): float(value) for name, _, value in (line.rpartition(" ") for line in lines if line.startswith("tenure_"))}
+    metrics: dict[str, float] = {}
+    for series, _, value in (line.removeprefix("tenure_").rpartition(" ") for line in lines if line.startswith("tenure_")):
+        for name in {series, series.partition("{")[0]}:
+            metrics[name] = metrics.get(name, 0) + float(value)
+    return metrics
 
 
 def is_manager_leader(machine: Machine) -> bool:
