@@ -10,11 +10,11 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
 from .inventory import ZONE_COUNT
-from .machine import Machine, sleep_until
+from .machine import Machine, sleep_until, wait_until
 from .samples import is_manager_leader
 from .stages import find_hottest_key
 
-HOTTEST_NODE_KEY = "fleet/hottest-node"
+HOTTEST_NODE_PREFIX = "fleet/hottest-node/"
 TARGET_LOOKUP_SECONDS = 10
 
 
@@ -128,12 +128,14 @@ def cut_off_zone(machine: Machine, start_time: float) -> None:
 
 
 def destroy_hottest_machine(machine: Machine, start_time: float) -> None:
+    node_key = f"{HOTTEST_NODE_PREFIX}{start_time:.0f}"
     if machine.is_collector:
         key = find_hottest_key(machine)
-        machine.run_admin_command("put", HOTTEST_NODE_KEY, json.loads(machine.run_admin_command("partition", "show", key, "--json"))["primary"])
+        machine.run_admin_command("put", node_key, json.loads(machine.run_admin_command("partition", "show", key, "--json"))["primary"])
     elif machine.address in machine.inventory.servers:
         sleep_until(start_time - 1)
-        if machine.read_key(HOTTEST_NODE_KEY).startswith(machine.inventory.get_host_name(machine.address) + "-"):
+        wait_until("the collector has named the hottest node", lambda: bool(machine.read_key(node_key)))
+        if machine.read_key(node_key).startswith(machine.inventory.get_host_name(machine.address) + "-"):
             sleep_until(start_time)
             with drop_packets(machine, machine.inventory.list_machines()):
                 machine.kill_processes()

@@ -154,6 +154,12 @@ final class ReplicaRebuild implements ReplicaTransfer {
   }
 
   @Override
+  public long estimateNodeRebuildNanos() {
+    double byteCount = (double) log.getState().estimateStoredBytes() * transfers.getReplicaCount();
+    return (long) (1e9 * byteCount / node.settings().rebuildBytesPerSecond);
+  }
+
+  @Override
   public boolean isSnapshotRefused() {
     return admission.isRefused();
   }

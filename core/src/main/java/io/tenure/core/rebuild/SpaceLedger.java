@@ -1,5 +1,7 @@
 package io.tenure.core.rebuild;
 
+import static io.tenure.core.replication.ReplicaTransfer.REPLAY_AMPLIFICATION;
+
 import io.tenure.core.admission.MemoryPool;
 import io.tenure.core.store.DiskUsage;
 import io.tenure.core.store.ReplicaSize;
@@ -23,9 +25,6 @@ final class SpaceLedger {
     /** It replaces a running copy, and leaves one and a half reserves. */
     MOVE
   }
-
-  /** A record is written to the journal, the archive and the state, and then compacted. */
-  private static final int REPLAY_AMPLIFICATION = 4;
 
   /** Replayed records reach the archive and the state this much later, at most. */
   private static final long REPLAY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);

@@ -132,6 +132,10 @@ public final class Transfers {
     return ledger;
   }
 
+  int getReplicaCount() {
+    return logs.getLogCount();
+  }
+
   int getNodeId() {
     return self.nodeId();
   }

@@ -11,6 +11,9 @@ public interface ReplicaTransfer {
   /** As the source of a standby's download, the partition's primary at the active site. */
   int ACTIVE_SITE_NODE_ID = 1 << 30;
 
+  /** A record is written to the journal, the archive and the state, and then compacted. */
+  int REPLAY_AMPLIFICATION = 4;
+
   /**
    * Returns whether log and state are being replaced, or saved before that. Meanwhile the replica
    * accepts no records, makes no report and takes no promotion.
@@ -43,6 +46,9 @@ public interface ReplicaTransfer {
    * @param remainingBytes an estimate of the missed records, including these
    */
   boolean tryReserveReplay(long byteCount, long replayedBytes, long remainingBytes);
+
+  /** Estimates how long copying the node's replicas takes, if all have the size of this one. */
+  long estimateNodeRebuildNanos();
 
   /** Returns whether this learner needs a snapshot that fits neither now nor soon. */
   boolean isSnapshotRefused();

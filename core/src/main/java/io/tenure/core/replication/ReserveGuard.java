@@ -16,9 +16,10 @@ import org.slf4j.LoggerFactory;
  * Suspends a learner whose disk has spent half of its reserve, as long as two other replicas serve
  * the partition. The rest of the reserve is for partitions that need this node (R16).
  *
- * <p>It resumes from a snapshot. The missed records may hold far more than the state does, as when
- * the space has returned because keys were deleted. No deletion reaches it meanwhile, so while the
- * disk stays nearly full it asks the primary to discard its outdated data.
+ * <p>It resumes from the missed records or from a snapshot, whichever writes less. The records may
+ * hold far more than the state does, as when the space has returned because keys were deleted. No
+ * deletion reaches it meanwhile, so it asks the primary to discard its outdated data once the disk
+ * has stayed nearly full for as long as copying that data again would take.
  *
  * <p>The same holds for a learner whose leases and locks would exhaust the heap.
  */
@@ -32,6 +33,9 @@ final class ReserveGuard {
   /** The requests to discard are spread over this time, so that they end once there is space. */
   private static final long MAX_DISCARD_DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+  /** Limits how long a large node keeps outdated data on a nearly full disk. */
+  private static final long MAX_KEEP_NANOS = TimeUnit.MINUTES.toNanos(5);
+
   /** The effects that can add to the retained memory. A put may attach its key to a lease. */
   private static final Set<EffectKind> RETAINED_KINDS =
       Set.of(EffectKind.PUT, EffectKind.LEASE_GRANT, EffectKind.LOCK_GRANT, EffectKind.WAITER_ADD);
@@ -39,6 +43,8 @@ final class ReserveGuard {
   private enum State {
     STREAMING,
     SUSPENDED,
+    /** Replaying the missed records, as long as they seem cheaper than a snapshot. */
+    RESUMING,
     AWAITING_SNAPSHOT,
     /** Streaming only because the partition is blocked without this replica. */
     NEEDED
@@ -54,6 +60,7 @@ final class ReserveGuard {
 
   private long replayedBytes;
 
+  private boolean lackedMemory;
   private long discardNanos;
   private boolean checkScheduled;
 
@@ -75,14 +82,15 @@ final class ReserveGuard {
     if (state == State.NEEDED && !(link.isReserveLow() && replica.isSpareLearner())) {
       state = State.STREAMING;
     }
+    boolean stores = state == State.STREAMING || state == State.RESUMING;
     boolean lacksMemory =
-        state == State.STREAMING
+        stores
             && memory.isAboveLearnerLimit(/* urgent= */ false)
             && replica.isSpareLearner()
             && hasEffect(append, RETAINED_KINDS);
     if (state == State.NEEDED
         || lacksMemory
-        || (state == State.STREAMING
+        || (stores
             && link.isReserveLow()
             && replica.isSpareLearner()
             && hasEffect(append, Set.of(EffectKind.PUT)))) {
@@ -95,7 +103,14 @@ final class ReserveGuard {
               ? "leases, locks and request ids take less than 3/8 of the heap"
               : "the disk is above disk_reserve_bytes");
       state = State.SUSPENDED;
-      scheduleDiscard();
+      lackedMemory = lacksMemory;
+      scheduleDiscard(
+          lacksMemory
+              ? 0
+              : Math.min(MAX_KEEP_NANOS, replica.getTransfer().estimateNodeRebuildNanos()));
+    }
+    if (state == State.RESUMING && admitMissedRecords(append)) {
+      return true;
     }
     if (state == State.STREAMING || append.order() == Append.Order.DISCARD) {
       return true;
@@ -114,6 +129,36 @@ final class ReserveGuard {
     return false;
   }
 
+  /** Returns false, and awaits a snapshot, once the replay would write more than the state has. */
+  private boolean admitMissedRecords(Append append) {
+    if (append.records().isEmpty()) {
+      return true;
+    }
+    long totalBytes = replayedBytes + estimateRemainingBytes(append);
+    long stateBytes = replica.getLog().getState().estimateSize().diskBytes();
+    if (totalBytes * ReplicaTransfer.REPLAY_AMPLIFICATION > stateBytes) {
+      state = State.AWAITING_SNAPSHOT;
+      snapshotIndex = 0;
+      return false;
+    }
+    replayedBytes += sumRecordBytes(append);
+    if (append.records().getLast().getIndex() >= append.commitIndex()) {
+      state = State.STREAMING;
+    }
+    return true;
+  }
+
+  private static long sumRecordBytes(Append append) {
+    return append.records().stream().mapToLong(LogRecord::getSize).sum();
+  }
+
+  /** Extrapolates the records of {@code append} up to its commit index. */
+  private static long estimateRemainingBytes(Append append) {
+    double missedCount = append.commitIndex() - append.previous().index();
+    return (long)
+        (sumRecordBytes(append) * Math.clamp(missedCount / append.records().size(), 1, 1 << 30));
+  }
+
   /** Replaces a long replay by a snapshot, which may be far smaller, and can be abandoned. */
   private boolean admitReplay(PrimaryLink link, Append append) {
     if (append.awaitsJoin()
@@ -125,14 +170,13 @@ final class ReserveGuard {
       replayedBytes = 0;
       return true;
     }
-    long missedCount = append.commitIndex() - append.previous().index();
     if (append.records().isEmpty() || replica.getLog().getCommitIndex() >= append.commitIndex()) {
       return true;
     }
-    long byteCount = append.records().stream().mapToLong(LogRecord::getSize).sum();
-    long remainingBytes =
-        (long) (byteCount * Math.clamp((double) missedCount / append.records().size(), 1, 1 << 30));
-    if (replica.getTransfer().tryReserveReplay(byteCount, replayedBytes, remainingBytes)) {
+    long byteCount = sumRecordBytes(append);
+    if (replica
+        .getTransfer()
+        .tryReserveReplay(byteCount, replayedBytes, estimateRemainingBytes(append))) {
       replayedBytes += byteCount;
       return true;
     }
@@ -181,11 +225,13 @@ final class ReserveGuard {
     if (state == State.SUSPENDED
         && !secondary.getLink().isDiskNearlyFull()
         && !memory.isAboveLearnerLimit(/* urgent= */ false)) {
-      state = State.AWAITING_SNAPSHOT;
+      // The heap that a replay needs is unknown, but a snapshot states it.
+      state = lackedMemory ? State.AWAITING_SNAPSHOT : State.RESUMING;
       snapshotIndex = 0;
+      replayedBytes = 0;
       secondary.requestResend();
     } else if (state == State.SUSPENDED && loop.getNanos() >= discardNanos) {
-      scheduleDiscard();
+      scheduleDiscard(0);
       if (replica.getLog().getLastIndex() > 0) {
         replica.requestDiscard();
       }
@@ -193,9 +239,10 @@ final class ReserveGuard {
     scheduleCheck();
   }
 
-  private void scheduleDiscard() {
+  private void scheduleDiscard(long keepNanos) {
     discardNanos =
         loop.getNanos()
+            + keepNanos
             + loop.getRandom().nextLong(MIN_DISCARD_DELAY_NANOS, MAX_DISCARD_DELAY_NANOS);
   }
 }

@@ -297,6 +297,22 @@ class DiskReserveTest {
     cluster.awaitHealthy();
   }
 
+  /** Copying the state of 4 MB takes 2 minutes at this rate. */
+  @Test
+  void briefShortageOfSpaceKeepsTheReplicaAndReplaysItsMissedRecords() {
+    putRandomValues(/* putCount= */ 40, /* keyCount= */ 40);
+    cluster.getSpec().nodeSettings.rebuildBytesPerSecond = 32 << 10;
+    suspendFullNode();
+    cluster.runFor(Duration.ofSeconds(40));
+
+    fullNode.setFreeBytes(1L << 40);
+    cluster.runUntil(
+        () -> cluster.getConfig(0).inSync().contains(fullNode.getMember()), SETTLE_TIME);
+
+    assertThat(fullNode.getCounters().getCount(Counters.Event.REPLICAS_DELETED)).isZero();
+    assertThat(fullNode.getCounters().getCount(Counters.Event.SNAPSHOTS_INSTALLED)).isZero();
+  }
+
   private void suspendFullNode() {
     fullNode.setFreeBytes(RESERVE_BYTES / 4);
     cluster.runFor(SETTLE_TIME);
