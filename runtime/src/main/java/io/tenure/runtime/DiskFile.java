@@ -18,6 +18,12 @@ public interface DiskFile extends Closeable {
    */
   void read(long offset, ByteBuffer target) throws IOException;
 
+  /**
+   * Hints that a range will be read. That read then causes no read-ahead, whose requests of several
+   * MiB would delay the syncs of other files.
+   */
+  default void loadRange(long offset, long length) {}
+
   /** Writes the remainder of {@code source} at {@code offset}, extending the file if needed. */
   void write(long offset, ByteBuffer source) throws IOException;
 

@@ -10,6 +10,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link DiskFile} of the operating system. */
 final class FileSystemFile implements DiskFile {
@@ -17,6 +18,9 @@ final class FileSystemFile implements DiskFile {
 
   private final Path path;
   private final FileChannel channel;
+
+  /** Opened by the first hint, because a channel does not expose its descriptor. */
+  private @Nullable FileCache cache;
 
   FileSystemFile(Path path) throws IOException {
     this(
@@ -72,6 +76,14 @@ final class FileSystemFile implements DiskFile {
   }
 
   @Override
+  public synchronized void loadRange(long offset, long length) {
+    if (channel.isOpen()) {
+      cache = cache == null ? new LinuxFileCache(path) : cache;
+      cache.loadRange(offset, length);
+    }
+  }
+
+  @Override
   public void write(long offset, ByteBuffer source) throws IOException {
     long nextOffset = offset;
     while (source.hasRemaining()) {
@@ -99,7 +111,11 @@ final class FileSystemFile implements DiskFile {
   }
 
   @Override
-  public void close() throws IOException {
+  public synchronized void close() throws IOException {
+    if (cache != null) {
+      cache.close();
+      cache = null;
+    }
     channel.close();
   }
 }

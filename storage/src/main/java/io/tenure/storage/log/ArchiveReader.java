@@ -25,18 +25,50 @@ import net.jpountz.lz4.LZ4SafeDecompressor;
  */
 final class ArchiveReader implements Closeable {
   private static final int MAX_OPEN_FILES = 128;
+
+  /** A sync can wait for the load of one window, which takes about 0.25 ms. */
+  private static final int MAX_WINDOW_BYTES = 256 << 10;
+
+  private static final int MIN_WINDOW_BYTES = 4 << 10;
+
+  /** A short block is probably its partition's only one in the file, so its window is small. */
+  private static final int WINDOW_BYTES_PER_BLOCK_BYTE = 16;
+
   private static final LZ4SafeDecompressor DECOMPRESSOR =
       LZ4Factory.fastestInstance().safeDecompressor();
 
   private final LogDirectory directory;
   private final SequencedMap<Integer, OpenFile> openFilesById =
       new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
+  private int windowBytes = MAX_WINDOW_BYTES;
   private byte[] storedBuffer = new byte[0];
   private byte[] rawBuffer = new byte[0];
 
   private record ChainBlock(BlockHeader header, long lastIndex) {}
 
-  private record OpenFile(String name, DiskFile file) {}
+  private static final class OpenFile {
+    final String name;
+    final DiskFile file;
+    private long loadedOffset;
+    private long loadedEndOffset;
+
+    OpenFile(String name, DiskFile file) {
+      this.name = name;
+      this.file = file;
+    }
+
+    /** Loads the aligned windows that cover a range, in place of the kernel's read-ahead. */
+    void loadWindows(long offset, int length, int windowBytes) {
+      if (offset < loadedOffset || offset + length > loadedEndOffset) {
+        loadedOffset = offset & -windowBytes;
+        loadedEndOffset = (offset + length + windowBytes - 1) & -windowBytes;
+        file.loadRange(loadedOffset, loadedEndOffset - loadedOffset);
+        if (windowBytes == MAX_WINDOW_BYTES) {
+          file.loadRange(loadedEndOffset, windowBytes); // It loads while this one is decoded.
+        }
+      }
+    }
+  }
 
   ArchiveReader(LogDirectory directory) {
     this.directory = directory;
@@ -55,6 +87,9 @@ final class ArchiveReader implements Closeable {
       long toIndex,
       RecordCollector collector)
       throws IOException {
+    long scaledBytes = (long) WINDOW_BYTES_PER_BLOCK_BYTE * extent.rawBytes() / extent.blockCount();
+    windowBytes =
+        Integer.highestOneBit(Math.clamp(scaledBytes, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES));
     List<ChainBlock> blocks = new ArrayList<>();
     long location = extent.lastLocation();
     // The last retained index of the block that is being read.
@@ -231,6 +266,7 @@ final class ArchiveReader implements Closeable {
       openFile = new OpenFile(name, directory.openFile(name));
       openFilesById.put(fileId, openFile);
     }
+    openFile.loadWindows(ArchiveBlock.toOffset(location), length, windowBytes);
     storedBuffer = ensureCapacity(storedBuffer, length);
     LogDirectory.readRange(
         openFile.file, openFile.name, ArchiveBlock.toOffset(location), storedBuffer, 0, length);

@@ -7,11 +7,14 @@ import io.tenure.runtime.DiskFile;
 import io.tenure.storage.FileHeader;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import net.jpountz.lz4.LZ4Factory;
+import net.jpountz.lz4.LZ4JNIFastResetCompressor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +48,7 @@ final class ArchiveRewriter {
     }
     byte[] payload = raw.toByteArray();
     if (BlockHeader.BYTES + payload.length > maxBytes) {
-      payload = LZ4Factory.fastestInstance().fastCompressor().compress(payload);
+      payload = compressPayload(payload);
     }
     if (BlockHeader.BYTES + payload.length > maxBytes) {
       return null;
@@ -62,6 +65,16 @@ final class ArchiveRewriter {
         .encode(output);
     output.writeRaw(payload, 0, payload.length);
     return Arrays.copyOf(output.toByteArray(), maxBytes);
+  }
+
+  /** Returns the shorter result of this release's compressor and that of release 0.2.0. */
+  private static byte[] compressPayload(byte[] raw) {
+    try (LZ4JNIFastResetCompressor current = ArchiveWriter.createCompressor()) {
+      return Stream.of(current, LZ4Factory.nativeInstance().fastCompressor())
+          .map(compressor -> compressor.compress(raw))
+          .min(Comparator.comparingInt(payload -> payload.length))
+          .orElseThrow();
+    }
   }
 
   /**

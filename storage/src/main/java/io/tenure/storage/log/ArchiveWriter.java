@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import net.jpountz.lz4.LZ4Compressor;
 import net.jpountz.lz4.LZ4Factory;
+import net.jpountz.lz4.LZ4JNIFastResetCompressor;
 
 /** Writes archive files, partition by partition. Blocks. */
 final class ArchiveWriter {
@@ -30,8 +31,10 @@ final class ArchiveWriter {
   /** A shorter block says little about how well the next one compresses. */
   private static final int MIN_SAMPLE_BYTES = 2048;
 
-  private static final LZ4Compressor COMPRESSOR = LZ4Factory.fastestInstance().fastCompressor();
+  /** It takes a third less time than LZ4's default of 1, for 1 to 6% more bytes. */
+  private static final int LZ4_ACCELERATION = 3;
 
+  private final LZ4Compressor compressor;
   private final LogDirectory directory;
   private final DiskFile file;
   private final int fileId;
@@ -55,7 +58,12 @@ final class ArchiveWriter {
   record WrittenFile(ArchiveFile file, List<ArchiveBlock> blocks) {}
 
   private ArchiveWriter(
-      LogDirectory directory, DiskFile file, int fileId, BooleanSupplier isUrgent) {
+      LogDirectory directory,
+      DiskFile file,
+      int fileId,
+      BooleanSupplier isUrgent,
+      LZ4Compressor compressor) {
+    this.compressor = compressor;
     this.isUrgent = isUrgent;
     this.directory = directory;
     this.file = file;
@@ -80,8 +88,9 @@ final class ArchiveWriter {
     List<WrittenFile> written = new ArrayList<>();
     for (List<RecordRun> runs : contents) {
       int fileId = Math.addExact(firstFileId, written.size());
-      try (DiskFile file = directory.openFile(ArchiveFile.formatName(fileId))) {
-        ArchiveWriter writer = new ArchiveWriter(directory, file, fileId, isUrgent);
+      try (DiskFile file = directory.openFile(ArchiveFile.formatName(fileId));
+          LZ4JNIFastResetCompressor compressor = createCompressor()) {
+        ArchiveWriter writer = new ArchiveWriter(directory, file, fileId, isUrgent, compressor);
         byte[] header =
             FileHeader.encode(ArchiveFile.MAGIC, directory.clusterId(), new ByteWriter(0));
         writer.output.writeRaw(header, 0, header.length);
@@ -100,6 +109,10 @@ final class ArchiveWriter {
       }
     }
     return written;
+  }
+
+  static LZ4JNIFastResetCompressor createCompressor() {
+    return LZ4Factory.nativeInstance().fastResetCompressor(LZ4_ACCELERATION);
   }
 
   private void addRun(RecordRun run) throws IOException {
@@ -182,10 +195,10 @@ final class ArchiveWriter {
       remainingSkipCount--;
       return rawBytes;
     }
-    if (compressedBlock.length < COMPRESSOR.maxCompressedLength(rawBytes)) {
-      compressedBlock = new byte[COMPRESSOR.maxCompressedLength(rawBlock.getArray().length)];
+    if (compressedBlock.length < compressor.maxCompressedLength(rawBytes)) {
+      compressedBlock = new byte[compressor.maxCompressedLength(rawBlock.getArray().length)];
     }
-    int compressedBytes = COMPRESSOR.compress(rawBlock.getArray(), 0, rawBytes, compressedBlock, 0);
+    int compressedBytes = compressor.compress(rawBlock.getArray(), 0, rawBytes, compressedBlock, 0);
     if (compressedBytes < rawBytes - rawBytes / 8) {
       backoffBlockCount = 0;
       return compressedBytes;

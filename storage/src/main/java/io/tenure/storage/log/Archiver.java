@@ -460,11 +460,19 @@ final class Archiver {
         file,
         blocks ->
             worker.submit(
-                () -> ArchiveReader.findDamagedBlocks(directory, blocks),
+                () -> findDamagedBlocks(file, blocks),
                 failures -> {
                   repairs.reportFile(file, blocks, failures);
                   finishJob();
                 }));
+  }
+
+  /** Runs on the worker. The file's pages would displace stored values from the page cache. */
+  private Map<ArchiveBlock, IOException> findDamagedBlocks(
+      ArchiveFile file, List<ArchiveBlock> blocks) throws IOException {
+    Map<ArchiveBlock, IOException> failures = ArchiveReader.findDamagedBlocks(directory, blocks);
+    directory.directory().evictFile(ArchiveFile.formatName(file.id()));
+    return failures;
   }
 
   /**

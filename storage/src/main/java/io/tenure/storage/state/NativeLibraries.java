@@ -50,7 +50,7 @@ public final class NativeLibraries {
     }
     Path temporaryDirectory = Path.of(System.getProperty("java.io.tmpdir")).toRealPath();
     deleteAbandonedDirectories(temporaryDirectory);
-    var _ = LZ4Factory.fastestInstance();
+    var _ = LZ4Factory.nativeInstance();
     deleteLz4Copy(temporaryDirectory);
   }
 

@@ -12,6 +12,8 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import net.jpountz.lz4.LZ4Factory;
+import net.jpountz.lz4.LZ4JNIFastResetCompressor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,6 +27,8 @@ final class BatchWriter implements StateStore.Batch {
 
   /** What the ordered store holds for a key whose value is in the log. */
   private static final byte[] MARKER = {};
+
+  private static final int PREFETCH_COUNT = 32;
 
   private sealed interface Operation {}
 
@@ -49,14 +53,25 @@ final class BatchWriter implements StateStore.Batch {
   @SuppressWarnings("ArrayRecordComponent")
   private record RangeDeletion(byte[] fromKey, byte[] toKey) implements Operation {}
 
+  /** Keeps the compiler from removing the loads that only fill the CPU's cache. */
+  long prefetchedSum;
+
   private final StateStore ordered;
   private final ValueLog log;
   private final RowIndex index;
   private final RecordBuffer records;
   private final Runnable spaceWaiter;
+
+  /** Unlike LZ4's plain compressor, it does not clear a table of 16 KiB for each value. */
+  private final LZ4JNIFastResetCompressor compressor =
+      LZ4Factory.nativeInstance().fastResetCompressor();
+
   private final List<Operation> operations = new ArrayList<>();
   private final List<LoggedPut> bufferedPuts = new ArrayList<>();
+
+  /** An upper bound, because a put looks its key up only when the index is nearly full. */
   private int newRowCount;
+
   private long appendedBytes;
   private boolean cold;
 
@@ -82,7 +97,7 @@ final class BatchWriter implements StateStore.Batch {
 
   /** Returns the number of bytes that it appended to the log. */
   long writeBatch(Consumer<StateStore.Batch> producer) throws IOException {
-    try {
+    try (compressor) {
       producer.accept(this);
       appendRecords();
     } catch (UncheckedIOException failure) {
@@ -107,7 +122,7 @@ final class BatchWriter implements StateStore.Batch {
       return;
     }
     boolean hasDeadline = Keyspace.mayHaveDeadline(value, valueOffset, valueLength);
-    long location = records.addRow(key, value, valueOffset, valueLength, hasDeadline);
+    long location = records.addRow(compressor, key, value, valueOffset, valueLength, hasDeadline);
     LoggedPut put = new LoggedPut(key.clone(), hash, cold, location);
     operations.add(put);
     bufferedPuts.add(put);
@@ -150,6 +165,10 @@ final class BatchWriter implements StateStore.Batch {
     if (valueLength > RecordBuffer.MAX_VALUE_BYTES || (log.isFull() && valueLength > 0)) {
       return false;
     }
+    if (index.hasCapacityFor(valueLength, newRowCount)) {
+      newRowCount++;
+      return true;
+    }
     RowGroup group = index.findGroup(key);
     if (group != null && group.findLocation(hash, /* mayBlock= */ true) != Location.NONE) {
       return true;
@@ -187,6 +206,9 @@ final class BatchWriter implements StateStore.Batch {
             group = index.getOrCreateGroup(put.key);
             group.cold = put.cold;
           }
+          if (i % PREFETCH_COUNT == 0) {
+            prefetchSlots(group, i);
+          }
           if (!index.replaceRow(group, put.hash, put.location)) {
             batch.put(put.key, MARKER, 0, 0);
           }
@@ -196,6 +218,15 @@ final class BatchWriter implements StateStore.Batch {
           applyRangeDeletion(range, operations.subList(0, i), batch);
           group = null;
         }
+      }
+    }
+  }
+
+  /** The CPU overlaps the cache misses of this loop. A put of another group only wastes a load. */
+  private void prefetchSlots(RowGroup group, int fromIndex) {
+    for (int i = fromIndex; i < Math.min(operations.size(), fromIndex + PREFETCH_COUNT); i++) {
+      if (operations.get(i) instanceof LoggedPut put) {
+        prefetchedSum += group.prefetchSlot(put.hash);
       }
     }
   }

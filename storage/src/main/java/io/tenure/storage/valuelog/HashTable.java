@@ -61,6 +61,10 @@ final class HashTable {
     return copy;
   }
 
+  long readHomeSlot(long high) {
+    return getHighWord(getHomeSlot(high));
+  }
+
   long getLocation(long high, long low) {
     return getLowWord(findSlot(high, low)) & Location.MASK;
   }

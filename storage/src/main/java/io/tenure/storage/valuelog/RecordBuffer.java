@@ -22,9 +22,8 @@ final class RecordBuffer {
   private static final int MIN_COMPRESSED_BYTES = 128;
 
   private static final byte[] PADDING = new byte[Location.MAX_RECORD_BYTES / 127];
-  private static final LZ4Compressor COMPRESSOR = LZ4Factory.fastestInstance().fastCompressor();
   private static final LZ4SafeDecompressor DECOMPRESSOR =
-      LZ4Factory.fastestInstance().safeDecompressor();
+      LZ4Factory.nativeInstance().safeDecompressor();
 
   private final ByteWriter records = new ByteWriter();
   private byte[] compressed = new byte[0];
@@ -42,10 +41,16 @@ final class RecordBuffer {
   }
 
   /** Returns the location of the record within this buffer. */
-  long addRow(byte[] key, byte[] value, int valueOffset, int valueLength, boolean hasDeadline) {
+  long addRow(
+      LZ4Compressor compressor,
+      byte[] key,
+      byte[] value,
+      int valueOffset,
+      int valueLength,
+      boolean hasDeadline) {
     int offset = records.getSize();
     records.writeInt(0);
-    int compressedLength = compressValue(value, valueOffset, valueLength);
+    int compressedLength = compressValue(compressor, value, valueOffset, valueLength);
     if (compressedLength < valueLength - valueLength / 16) {
       records.writeVarInt(compressedLength);
       records.writeVarInt(valueLength);
@@ -92,15 +97,16 @@ final class RecordBuffer {
     }
   }
 
-  private int compressValue(byte[] value, int valueOffset, int valueLength) {
+  private int compressValue(
+      LZ4Compressor compressor, byte[] value, int valueOffset, int valueLength) {
     if (valueLength < MIN_COMPRESSED_BYTES) {
       return valueLength;
     }
-    int maxLength = COMPRESSOR.maxCompressedLength(valueLength);
+    int maxLength = compressor.maxCompressedLength(valueLength);
     if (compressed.length < maxLength) {
       compressed = new byte[maxLength + maxLength / 8];
     }
-    return COMPRESSOR.compress(value, valueOffset, valueLength, compressed, 0, maxLength);
+    return compressor.compress(value, valueOffset, valueLength, compressed, 0, maxLength);
   }
 
   private static int computeChecksum(byte[] key, byte[] array, int offset, int endOffset) {

@@ -124,6 +124,11 @@ final class RowGroup {
     return dropped ? 0 : table.getEntryCount();
   }
 
+  /** Reads the first slot of {@code hash}. Only the holder of the commit lock may call it. */
+  long prefetchSlot(KeyHash hash) {
+    return table.readHomeSlot(hash.high());
+  }
+
   long getTableBytes() {
     return table.getByteCount();
   }

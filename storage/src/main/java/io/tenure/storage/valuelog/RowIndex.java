@@ -96,21 +96,28 @@ final class RowIndex {
 
   /** Returns whether a new row enters the log, after {@code pendingCount} other new rows. */
   boolean admitsRow(int valueLength, int pendingCount) {
-    long maxCount = log.options.indexBytes() / HashTable.ENTRY_BYTES;
-    long limit =
-        valueLength < MIN_MEDIUM_VALUE_BYTES
-            ? maxCount / 2
-            : valueLength < MIN_LARGE_VALUE_BYTES ? maxCount - maxCount / 16 : maxCount;
-    boolean admitted = entryCount.get() + pendingCount < limit;
+    boolean admitted = hasCapacityFor(valueLength, pendingCount);
     if (!admitted && !reportedLimit) {
       reportedLimit = true;
       LOGGER.info(
           "The value log's index has {} keys, its limit for values of {} bytes. Further keys stay"
               + " in RocksDB, which is slower; state_memory_bytes raises the limit",
-          limit,
+          computeEntryLimit(valueLength),
           valueLength);
     }
     return admitted;
+  }
+
+  /** Like {@link #admitsRow}, for a row that may not be new. It reports nothing. */
+  boolean hasCapacityFor(int valueLength, int pendingCount) {
+    return entryCount.get() + pendingCount < computeEntryLimit(valueLength);
+  }
+
+  private long computeEntryLimit(int valueLength) {
+    long maxCount = log.options.indexBytes() / HashTable.ENTRY_BYTES;
+    return valueLength < MIN_MEDIUM_VALUE_BYTES
+        ? maxCount / 2
+        : valueLength < MIN_LARGE_VALUE_BYTES ? maxCount - maxCount / 16 : maxCount;
   }
 
   /** Runs {@code change} under the commit lock. The methods below are for its use. */
