@@ -46,6 +46,26 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} nodes are slow or unstable, and are kept out of the in-sync sets."}
+      - alert: TenureGrantsWithheld
+        expr: job_kind:tenure_problems:max{kind="grants_withheld"} > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "No lock is granted until the old site is known to be stopped."}
+      - alert: TenureSiteUnreachable
+        expr: job_kind:tenure_problems:max{kind="site_unreachable"} > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "The other site does not answer."}
+      - alert: TenureNoStandby
+        expr: job_kind:tenure_problems:max{kind="no_standby"} > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "No standby can be promoted."}
+      - alert: TenureStandbyLagging
+        expr: job_kind:tenure_problems:max{kind="standby_lagging"} > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "The standby is over 10 s behind."}
       - alert: TenureMoveStuck
         expr: job_kind:tenure_problems:max{kind="move_stuck"} > 0
         for: 15m

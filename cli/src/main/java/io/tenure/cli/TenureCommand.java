@@ -2,6 +2,7 @@ package io.tenure.cli;
 
 import io.tenure.cli.admin.ConsumerCommand;
 import io.tenure.cli.admin.PartitionCommand;
+import io.tenure.cli.admin.SiteCommand;
 import io.tenure.cli.admin.StatusCommand;
 import io.tenure.cli.admin.TopCommand;
 import io.tenure.cli.admin.UpgradeCommand;
@@ -139,6 +140,7 @@ public final class TenureCommand {
         NodeCommand.class,
         ManagerCommand.class,
         GatewayCommand.class,
+        SiteCommand.class,
         UpgradeCommand.class,
         SecurityCommand.class,
         BackupCommand.class,

@@ -34,6 +34,11 @@ function renderSummary(status) {
     'Managers up': status.manager_leader ? countRunning(status.manager_details) : 'no leader',
     'Requests per second': status.manager_leader ? formatCount(sumRates(status.partition_details)) : 'unknown',
   };
+  if (status.site) {
+    const {role, term, lag_ms: lagMs, promotable} = status.site;
+    values['Site'] = `${role}, term ${term}`;
+    values[promotable ? 'Standby lag, promotable' : 'Standby lag, not promotable'] = lagMs === null ? 'unknown' : `${formatCount(lagMs)} ms`;
+  }
   setContent('summary', ...Object.entries(values).map(([label, value]) =>
     createElement('section', '', createElement('span', 'muted', label), createElement('strong', '', value))));
   setHealth(status.health, status.safe_to_restart ? 'Safe to restart one machine' : 'Not safe to restart a machine');

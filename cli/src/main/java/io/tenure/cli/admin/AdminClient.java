@@ -18,6 +18,7 @@ import io.tenure.protocol.handshake.EndpointKind;
 import io.tenure.protocol.map.ClusterMap;
 import io.tenure.protocol.map.MapUpdate;
 import io.tenure.protocol.map.NodeInfo;
+import io.tenure.protocol.map.SiteState;
 import io.tenure.runtime.Address;
 import io.tenure.runtime.Network;
 import io.tenure.transport.NettyEventLoop;
@@ -30,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,11 +61,27 @@ public final class AdminClient implements AutoCloseable {
 
   /** Connects to the endpoint with the newest map, because an isolated node's map is outdated. */
   public static AdminClient connect(ClientArguments arguments) throws InterruptedException {
-    return connect(arguments.getEndpoints(), arguments.getTimeout(), arguments.loadCredentials());
+    return connect(arguments, site -> !site.isPassive());
+  }
+
+  /** Connects to the site that {@code isPreferred} accepts, if the endpoints list two. */
+  static AdminClient connect(ClientArguments arguments, Predicate<SiteState> isPreferred)
+      throws InterruptedException {
+    return connect(
+        arguments.getEndpoints(), arguments.getTimeout(), arguments.loadCredentials(), isPreferred);
   }
 
   public static AdminClient connect(
       String endpointList, Duration timeout, @Nullable Credentials credentials)
+      throws InterruptedException {
+    return connect(endpointList, timeout, credentials, site -> !site.isPassive());
+  }
+
+  private static AdminClient connect(
+      String endpointList,
+      Duration timeout,
+      @Nullable Credentials credentials,
+      Predicate<SiteState> isPreferred)
       throws InterruptedException {
     List<Address> endpoints = Address.parseList(endpointList);
     Limits.checkRange("--timeout in ms", timeout.toMillis(), 1, Limits.MAX_CALL_TIMEOUT_MILLIS);
@@ -71,7 +89,10 @@ public final class AdminClient implements AutoCloseable {
     try {
       Network network = ClientNetworks.createNetwork(loop, credentials);
       return new AdminClient(
-          loop, network, timeout, NodeSelection.selectNodes(loop, network, endpoints, timeout));
+          loop,
+          network,
+          timeout,
+          NodeSelection.selectNodes(loop, network, endpoints, timeout, isPreferred));
     } catch (InterruptedException | RuntimeException e) {
       loop.close();
       throw e;
@@ -161,7 +182,8 @@ public final class AdminClient implements AutoCloseable {
     if (map.getNode(node.getWelcome().join().sender().nodeId()).name().equals(nodeName)
         && !otherAddresses.isEmpty()) {
       alternativeNodes.clear();
-      alternativeNodes.addAll(NodeSelection.selectNodes(loop, network, otherAddresses, timeout));
+      alternativeNodes.addAll(
+          NodeSelection.selectNodes(loop, network, otherAddresses, timeout, _ -> true));
       node = alternativeNodes.remove();
     }
   }

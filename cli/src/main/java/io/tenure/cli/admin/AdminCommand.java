@@ -1,6 +1,7 @@
 package io.tenure.cli.admin;
 
 import io.tenure.cli.common.ClientArguments;
+import io.tenure.protocol.map.SiteState;
 import java.io.PrintWriter;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Mixin;
@@ -15,13 +16,18 @@ abstract class AdminCommand implements Callable<Integer> {
   @Override
   public final Integer call() throws InterruptedException {
     validateArguments();
-    try (AdminClient client = AdminClient.connect(arguments)) {
+    try (AdminClient client = AdminClient.connect(arguments, this::prefersSite)) {
       return runCommand(client, spec.commandLine().getOut());
     }
   }
 
   /** Throws {@link IllegalArgumentException} for input that no cluster would accept. */
   void validateArguments() {}
+
+  /** Selects the site to run against, if the endpoints list two. */
+  boolean prefersSite(SiteState site) {
+    return !site.isPassive();
+  }
 
   /** Returns the exit code. */
   abstract int runCommand(AdminClient client, PrintWriter out) throws InterruptedException;

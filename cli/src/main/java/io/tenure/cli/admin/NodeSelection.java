@@ -5,6 +5,7 @@ import io.tenure.client.system.Conversions;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.handshake.Hello;
 import io.tenure.protocol.map.MapUpdate;
+import io.tenure.protocol.map.SiteState;
 import io.tenure.runtime.Address;
 import io.tenure.runtime.EventLoop;
 import io.tenure.runtime.Network;
@@ -22,30 +23,43 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /** Asks all endpoints for their maps at once. It fails only if none of them answers. */
 final class NodeSelection {
   /** How long the other endpoints may take to offer a newer map than the first. */
   private static final Duration MAP_COMPARISON_TIMEOUT = Duration.ofMillis(200);
 
+  /** The same for the other site, while only the site that is not preferred has answered. */
+  private static final Duration SITE_COMPARISON_TIMEOUT = Duration.ofSeconds(2);
+
   /** After this much silence, an endpoint's next IP address is asked too. */
   private static final Duration ADDRESS_TIMEOUT = Duration.ofSeconds(1);
 
   private final EventLoop loop;
   private final Network network;
+  private final Predicate<SiteState> isPreferred;
   private final Map<NodeConnection, CompletableFuture<MapUpdate>> replies = new LinkedHashMap<>();
   private final Semaphore completions = new Semaphore(0);
 
-  private NodeSelection(EventLoop loop, Network network) {
+  private NodeSelection(EventLoop loop, Network network, Predicate<SiteState> isPreferred) {
+    this.isPreferred = isPreferred;
     this.loop = loop;
     this.network = network;
   }
 
-  /** Returns the nodes that answered, newest map first, because an isolated node's is outdated. */
+  /**
+   * Returns the nodes of one site that answered, newest map first, because an isolated node's is
+   * outdated.
+   */
   static List<NodeConnection> selectNodes(
-      EventLoop loop, Network network, List<Address> endpoints, Duration timeout)
+      EventLoop loop,
+      Network network,
+      List<Address> endpoints,
+      Duration timeout,
+      Predicate<SiteState> isPreferred)
       throws InterruptedException {
-    NodeSelection selection = new NodeSelection(loop, network);
+    NodeSelection selection = new NodeSelection(loop, network, isPreferred);
     endpoints.forEach(selection::requestMap);
     selection.awaitReplies(timeout);
 
@@ -61,7 +75,23 @@ final class NodeSelection {
           "the endpoints %s belong to different clusters: %s".formatted(endpoints, clusterIds));
     }
     nodes.sort(Comparator.comparingLong(node -> -selection.getReply(node).resultNow().version()));
-    return nodes;
+    long term =
+        selection
+            .getSite(
+                nodes.stream()
+                    .filter(selection::isAtPreferredSite)
+                    .findFirst()
+                    .orElse(nodes.getFirst()))
+            .term();
+    return nodes.stream().filter(node -> selection.getSite(node).term() == term).toList();
+  }
+
+  private SiteState getSite(NodeConnection node) {
+    return getReply(node).resultNow().mode().site();
+  }
+
+  private boolean isAtPreferredSite(NodeConnection node) {
+    return isPreferred.test(getSite(node));
   }
 
   private void requestMap(Address endpoint) {
@@ -82,6 +112,13 @@ final class NodeSelection {
             .distinct()
             .forEach(this::requestMap);
       }
+    }
+
+    deadlineNanos = System.nanoTime() + SITE_COMPARISON_TIMEOUT.toNanos();
+    while (!listNodes(Future.State.SUCCESS).isEmpty()
+        && listNodes(Future.State.SUCCESS).stream().noneMatch(this::isAtPreferredSite)
+        && isPendingBefore(deadlineNanos)) {
+      awaitCompletion(deadlineNanos);
     }
 
     deadlineNanos = System.nanoTime() + MAP_COMPARISON_TIMEOUT.toNanos();

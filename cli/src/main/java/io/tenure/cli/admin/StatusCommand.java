@@ -10,6 +10,7 @@ import io.tenure.core.manager.health.ClusterHealth;
 import io.tenure.core.manager.health.HealthReport;
 import io.tenure.core.manager.health.HealthState;
 import io.tenure.http.monitor.StatusJson;
+import io.tenure.protocol.map.ClusterMode;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;
@@ -91,7 +92,8 @@ public final class StatusCommand implements Callable<Integer> {
   }
 
   private List<String> fetchConsumerWarnings(Status status) {
-    if (status.health.getMap().getMode().isRestoring()) {
+    ClusterMode mode = status.health.getMap().getMode();
+    if (mode.isRestoring() || mode.site().isPassive()) {
       return List.of();
     }
     if (status.report.getState() == HealthState.UNAVAILABLE) {

@@ -56,6 +56,9 @@ record StatusText(PrintWriter out) {
     if (!status.path("gateways").isEmpty()) {
       out.printf("gateways    %s%n", formatServers(status.path("gateways"), "up"));
     }
+    if (status.has("site")) {
+      new SiteText(out).printSummary(status.path("site"));
+    }
   }
 
   /** Counts the servers of each version, and names them if they are few. */

@@ -44,6 +44,14 @@ public final class RestoreOptions {
 
   private long highestBackupIndex = Long.MAX_VALUE;
 
+  /** Throws if one of these options is set beside {@code otherOption}. */
+  public void checkUnused(String otherOption) {
+    if (backupDirectory != null || holdersStopped || ignoresBackupTime) {
+      throw new IllegalArgumentException(
+          "the options of a restore cannot be combined with " + otherOption);
+    }
+  }
+
   /** Returns the settings of a cluster that runs on this machine. */
   public ClusterSettings createSettings(int partitionCount, int nodeCount, int scatterWidth)
       throws IOException, InterruptedException {

@@ -25,6 +25,7 @@ import io.tenure.server.settings.SettingsBinder;
 import io.tenure.storage.disk.FileStatus;
 import io.tenure.transport.NettyEventLoop;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -40,7 +41,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -185,8 +185,7 @@ public final class LocalCluster implements AutoCloseable {
           "the cluster in %s has '%s' and cannot resume with '%s': only --nodes may grow, from 3 on. Use another --data-dir for a new cluster"
               .formatted(path, storedLayout, layout));
     }
-    SecurityDirectory security =
-        new SecurityDirectory(path.toAbsolutePath().resolve(SECURITY_DIRECTORY));
+    SecurityDirectory security = getSecurityDirectory(path);
     if (secure && !FileStatus.exists(security.path())) {
       try (var _ = DataDirectory.lockDirectory(path)) {
         security.initialize(
@@ -204,6 +203,13 @@ public final class LocalCluster implements AutoCloseable {
             publishedHost);
     Runtime.getRuntime().addShutdownHook(new Thread(cluster::close, "cluster-shutdown"));
     return cluster;
+  }
+
+  /**
+   * Returns the directory of the certificates of the cluster in {@code path}, which may not exist.
+   */
+  public static SecurityDirectory getSecurityDirectory(Path path) {
+    return new SecurityDirectory(path.toAbsolutePath().resolve(SECURITY_DIRECTORY));
   }
 
   /** Returns the layout of the cluster in {@code path}, if it holds one. */
@@ -285,11 +291,25 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Like {@link #start()}, with the {@code settings} of a new cluster. */
   public void start(ClusterSettings settings) throws IOException {
-    start(settings, _ -> false);
+    try {
+      start(new ClusterBootstrap(null, settings.toBootstrapCommand(), _ -> false), _ -> true);
+    } catch (InterruptedException exception) {
+      throw new InterruptedIOException("the cluster's start was interrupted");
+    }
   }
 
-  /** {@code isEquivalent} accepts the bootstrap command of an interrupted start. */
-  public void start(ClusterSettings settings, Predicate<byte[]> isEquivalent) throws IOException {
+  /** Waits for what a cluster needs before its partitions can be read. */
+  public interface Readiness {
+    /**
+     * Returns whether the cluster will serve calls. It returns early once {@code cancellation} is
+     * done.
+     */
+    boolean awaitReady(CompletableFuture<?> cancellation) throws InterruptedException;
+  }
+
+  /** Like {@link #start()}. With a null {@code bootstrap}, the managers must be initialized. */
+  public void start(@Nullable ClusterBootstrap bootstrap, Readiness readiness)
+      throws IOException, InterruptedException {
     // A process that was started from its command file outlives a killed owner of the directory.
     stopProcesses();
     for (LocalProcess process :
@@ -304,15 +324,17 @@ public final class LocalCluster implements AutoCloseable {
       var _ = process.getExitCode().thenRun(() -> firstExit.complete(process));
     }
     try (NettyEventLoop loop = NettyEventLoop.start("bootstrap")) {
-      CompletableFuture.anyOf(firstExit, bootstrapManagers(loop, settings, isEquivalent)).join();
+      CompletableFuture.anyOf(firstExit, bootstrapManagers(loop, bootstrap)).join();
     } catch (CompletionException exception) {
       if (!(exception.getCause() instanceof AlreadyInitializedException)) {
         throw exception;
       }
     }
-    awaitServing(getEndpoints(), START_TIMEOUT, firstExit);
-    for (LocalProcess gateway : gateways) {
-      awaitServing(gateway.getEndpoint().toString(), START_TIMEOUT, firstExit);
+    if (readiness.awaitReady(firstExit)) {
+      awaitServing(getEndpoints(), START_TIMEOUT, firstExit);
+      for (LocalProcess gateway : gateways) {
+        awaitServing(gateway.getEndpoint().toString(), START_TIMEOUT, firstExit);
+      }
     }
     if (firstExit.isDone()) {
       LocalProcess process = firstExit.join();
@@ -439,13 +461,13 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private CompletableFuture<?> bootstrapManagers(
-      NettyEventLoop loop, ClusterSettings settings, Predicate<byte[]> isEquivalent) {
-    return new GroupClient(
-            loop, ClientNetworks.createNetwork(loop, createClientOptions().getCredentials()))
-        .bootstrap(
+      NettyEventLoop loop, @Nullable ClusterBootstrap bootstrap) {
+    return bootstrap == null
+        ? CompletableFuture.completedFuture(null)
+        : bootstrap.createGroup(
+            new GroupClient(
+                loop, ClientNetworks.createNetwork(loop, createClientOptions().getCredentials())),
             layout.listManagerAddresses(),
-            _ -> settings.toBootstrapCommand(),
-            isEquivalent,
             START_TIMEOUT);
   }
 

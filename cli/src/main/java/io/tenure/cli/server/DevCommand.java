@@ -1,15 +1,22 @@
 package io.tenure.cli.server;
 
 import io.tenure.cli.backup.RestoreOptions;
+import io.tenure.cli.common.CommandException;
 import io.tenure.cli.common.ExitCodes;
+import io.tenure.cli.local.ClusterBootstrap;
 import io.tenure.cli.local.ClusterLayout;
 import io.tenure.cli.local.LocalCluster;
 import io.tenure.cli.local.LocalProcess;
 import io.tenure.cli.local.PublishedHost;
 import io.tenure.cli.security.SecurityDirectory;
+import io.tenure.client.Credentials;
+import io.tenure.client.TenureException;
 import io.tenure.core.manager.ClusterSettings;
+import io.tenure.server.process.DataDirectory;
+import io.tenure.storage.disk.FileStatus;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -89,6 +96,21 @@ public final class DevCommand implements ServerCommand {
       description = "Require TLS and credentials, which are created in DIR/security.")
   boolean secure;
 
+  @Option(
+      names = "--standby-of",
+      paramLabel = "HOST:PORT,...",
+      description =
+          "Create the standby of the cluster at these endpoints. It is ready once it could be"
+              + " promoted.")
+  @Nullable String activeEndpoints;
+
+  @Option(
+      names = "--security-dir",
+      paramLabel = "DIR",
+      description =
+          "With --standby-of, the security directory of a secure active site, which both then use.")
+  @Nullable Path sharedSecurityPath;
+
   @Mixin SettingsOptions settingsOptions;
 
   @Mixin RestoreOptions restoreOptions;
@@ -110,6 +132,12 @@ public final class DevCommand implements ServerCommand {
     }
     PublishedHost publishedHost =
         listenHost == null ? null : new PublishedHost(listenHost, httpHostNames);
+    ActiveSite activeSite = activeEndpoints == null ? null : findActiveSite(activeEndpoints);
+    if (activeSite != null) {
+      partitionCount = activeSite.getPartitionCount(partitionCount);
+    } else if (activeEndpoints == null && sharedSecurityPath != null) {
+      throw new IllegalArgumentException("--security-dir needs --standby-of");
+    }
     ClusterLayout defaults =
         LocalCluster.readLayout(dataDirectory)
             .orElse(
@@ -132,7 +160,7 @@ public final class DevCommand implements ServerCommand {
             publishedHost)) {
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stopOnSignal(cluster), "shutdown"));
       try {
-        runCluster(cluster, layout, publishedHost);
+        runCluster(cluster, layout, publishedHost, activeSite);
       } finally {
         // After a signal this blocks until the JVM halts, so stopped processes are not reported.
         claimExit();
@@ -141,16 +169,72 @@ public final class DevCommand implements ServerCommand {
     return ExitCodes.SUCCESS;
   }
 
+  /** Returns null if an existing cluster resumes without the active site, or in another role. */
+  private @Nullable ActiveSite findActiveSite(String endpoints)
+      throws IOException, InterruptedException {
+    restoreOptions.checkUnused("--standby-of");
+    SecurityDirectory ownSecurity = LocalCluster.getSecurityDirectory(dataDirectory);
+    SecurityDirectory security =
+        sharedSecurityPath == null
+            ? ownSecurity
+            : new SecurityDirectory(sharedSecurityPath.toAbsolutePath());
+    boolean secured = sharedSecurityPath != null || FileStatus.exists(ownSecurity.path());
+    if (secure && !secured) {
+      throw new IllegalArgumentException("a secure standby needs the active site's --security-dir");
+    }
+    try {
+      ActiveSite site =
+          ActiveSite.fetchSite(
+              endpoints,
+              secured
+                  ? Credentials.certificate(
+                      security.getCaFile(), security.getCertificateFile(SecurityDirectory.ADMIN))
+                  : null);
+      if (secured && !FileStatus.exists(ownSecurity.path())) {
+        try (var _ = DataDirectory.lockDirectory(dataDirectory)) {
+          Files.createSymbolicLink(ownSecurity.path(), security.path());
+        }
+      }
+      return site;
+    } catch (TenureException | CommandException exception) {
+      if (LocalCluster.readLayout(dataDirectory).isEmpty()) {
+        throw exception;
+      }
+      return null;
+    }
+  }
+
+  private @Nullable ClusterBootstrap createBootstrap(
+      ClusterLayout layout, @Nullable ActiveSite activeSite)
+      throws IOException, InterruptedException {
+    if (activeEndpoints != null) {
+      return activeSite == null
+          ? null
+          : activeSite.createBootstrap(layout.nodeCount(), ClusterSettings.DEFAULT_SCATTER_WIDTH);
+    }
+    ClusterSettings settings =
+        restoreOptions.createSettings(
+            layout.partitionCount(), layout.nodeCount(), ClusterSettings.DEFAULT_SCATTER_WIDTH);
+    return new ClusterBootstrap(
+        null,
+        settings.toBootstrapCommand(),
+        stored -> restoreOptions.isEquivalent(settings, stored));
+  }
+
   private void runCluster(
-      LocalCluster cluster, ClusterLayout layout, @Nullable PublishedHost publishedHost)
+      LocalCluster cluster,
+      ClusterLayout layout,
+      @Nullable PublishedHost publishedHost,
+      @Nullable ActiveSite activeSite)
       throws IOException, InterruptedException {
     cluster.addGateways(gatewayCount);
     PrintWriter errorWriter = spec.commandLine().getErr();
     errorWriter.printf("Starting a cluster in %s; Ctrl-C stops it.%n", dataDirectory);
-    ClusterSettings settings =
-        restoreOptions.createSettings(
-            layout.partitionCount(), layout.nodeCount(), ClusterSettings.DEFAULT_SCATTER_WIDTH);
-    cluster.start(settings, stored -> restoreOptions.isEquivalent(settings, stored));
+    boolean canBeSite =
+        activeEndpoints != null || LocalCluster.readLayout(dataDirectory).isPresent();
+    cluster.start(
+        createBootstrap(layout, activeSite),
+        canBeSite ? new SiteReadiness(cluster, activeEndpoints != null, errorWriter) : _ -> true);
     SecurityDirectory security = cluster.findSecurityDirectory();
     if (layout.hasSingleCopy()) {
       errorWriter.println("warning: " + ClusterSettings.SINGLE_COPY_WARNING);

@@ -4,6 +4,7 @@ import io.tenure.cli.backup.RestoreOptions;
 import io.tenure.cli.common.CredentialArguments;
 import io.tenure.cli.common.ExitCodes;
 import io.tenure.cli.common.JsonLines;
+import io.tenure.cli.local.ClusterBootstrap;
 import io.tenure.cli.local.ClusterFile;
 import io.tenure.core.manager.ClusterSettings;
 import io.tenure.protocol.Limits;
@@ -70,6 +71,14 @@ public final class InitCommand implements Callable<Integer> {
       description = "How long to wait for the managers. Default: ${DEFAULT-VALUE}.")
   Duration timeout;
 
+  @Option(
+      names = "--standby-of",
+      paramLabel = "HOST:PORT,...",
+      description =
+          "Create the standby of the cluster at these endpoints, with its id and number of"
+              + " partitions.")
+  @Nullable String activeEndpoints;
+
   @Option(names = "--json", description = "Print one JSON object per line.")
   boolean json;
 
@@ -103,20 +112,7 @@ public final class InitCommand implements Callable<Integer> {
     UUID clusterId;
     try (NettyEventLoop loop = NettyEventLoop.start("tenure-init")) {
       GroupClient group = new GroupClient(loop, credentialArguments.createNetwork(loop));
-      ClusterSettings settings =
-          restoreOptions.createSettings(
-              partitionCount,
-              nodeCount,
-              scatterWidth,
-              () -> group.fetchClockOffset(addresses, timeout).join());
-      clusterId =
-          group
-              .bootstrap(
-                  addresses,
-                  _ -> settings.toBootstrapCommand(),
-                  stored -> restoreOptions.isEquivalent(settings, stored),
-                  timeout)
-              .join();
+      clusterId = createBootstrap(group, addresses).createGroup(group, addresses, timeout).join();
     }
     if (json) {
       spec.commandLine()
@@ -131,8 +127,35 @@ public final class InitCommand implements Callable<Integer> {
       spec.commandLine()
           .getOut()
           .printf(
-              "created cluster %s; its %d partitions are placed once %d nodes are up%n",
-              clusterId, partitionCount, nodeCount);
+              "created %s %s; its %d partitions are placed once %d nodes are up%n",
+              activeEndpoints == null ? "cluster" : "the standby of cluster",
+              clusterId,
+              partitionCount,
+              nodeCount);
     }
+  }
+
+  private ClusterBootstrap createBootstrap(GroupClient group, List<Address> addresses)
+      throws IOException, InterruptedException {
+    if (activeEndpoints != null) {
+      restoreOptions.checkUnused("--standby-of");
+      ActiveSite site =
+          ActiveSite.fetchSite(activeEndpoints, credentialArguments.loadCredentials());
+      boolean explicit =
+          clusterFile != null
+              || spec.commandLine().getParseResult().hasMatchedOption("--partitions");
+      partitionCount = site.getPartitionCount(explicit ? partitionCount : null);
+      return site.createBootstrap(nodeCount, scatterWidth);
+    }
+    ClusterSettings settings =
+        restoreOptions.createSettings(
+            partitionCount,
+            nodeCount,
+            scatterWidth,
+            () -> group.fetchClockOffset(addresses, timeout).join());
+    return new ClusterBootstrap(
+        null,
+        settings.toBootstrapCommand(),
+        stored -> restoreOptions.isEquivalent(settings, stored));
   }
 }

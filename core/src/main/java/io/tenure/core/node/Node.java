@@ -221,7 +221,7 @@ public final class Node {
       Services started = new Services(self, map);
       services = started;
       partitionCount = map.getPartitionCount();
-      acceptor.setIdentity(self, map.getMode().site().term());
+      acceptor.setIdentity(self, () -> map.getMode().site().term());
       acceptor.setIsolationCheck(() -> !isConnected());
       started.replicas.start(acceptor);
       acceptor.addService(Role.CLIENT, started.gateway);

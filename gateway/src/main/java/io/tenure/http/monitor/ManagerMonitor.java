@@ -2,6 +2,7 @@ package io.tenure.http.monitor;
 
 import io.tenure.core.manager.health.ClusterHealth;
 import io.tenure.core.manager.health.HealthReport;
+import io.tenure.core.manager.health.SiteHealth;
 import io.tenure.core.manager.proto.ManagerStatus;
 import io.tenure.http.server.ApiError;
 import io.tenure.http.server.ApiException;
@@ -82,6 +83,9 @@ public final class ManagerMonitor extends ProcessMonitor {
       HealthReport report = HealthReport.create(health);
       metrics.addMap(health, report);
       metrics.addProblems(report);
+      if (snapshot.status.hasSite()) {
+        metrics.addSite(new SiteHealth(snapshot.status.getSite()));
+      }
       metrics.addCommitDelays(health.getMap(), snapshot.status.getCommitDelaysList());
     }
   }

@@ -11,15 +11,18 @@ import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.tenure.core.LatencyHistogram;
+import io.tenure.core.manager.cluster.SiteRecords;
 import io.tenure.core.manager.health.ClusterHealth;
 import io.tenure.core.manager.health.HealthReport;
 import io.tenure.core.manager.health.HealthState;
 import io.tenure.core.manager.health.NodeHealth;
 import io.tenure.core.manager.health.Problem;
+import io.tenure.core.manager.health.SiteHealth;
 import io.tenure.core.manager.proto.ManagerStatus.CommitDelay;
 import io.tenure.http.server.Json;
 import io.tenure.protocol.map.ClusterMap;
 import io.tenure.protocol.map.NodeInfo;
+import io.tenure.protocol.map.SiteRole;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -100,6 +103,23 @@ final class MetricList {
           "kind",
           Json.formatConstant(kind));
     }
+  }
+
+  /** Adds what the manager leader knows of the two sites. */
+  void addSite(SiteHealth site) {
+    for (SiteRole role : SiteRole.values()) {
+      addFlag(
+          "site_role",
+          role == SiteRecords.getRole(site.getRecord()),
+          "role",
+          Json.formatConstant(role));
+    }
+    addGauge("site_term", site.getRecord().getTerm());
+    addFlag("standby_promotable", site.findPromotionRefusal() == null);
+    Optional.ofNullable(site.findLagMillis())
+        .ifPresent(millis -> addGauge("standby_lag_seconds", millis / 1e3));
+    Optional.ofNullable(site.findCeilingDistance())
+        .ifPresent(distance -> addGauge("site_ceiling_distance", distance));
   }
 
   /** Adds a counter for each event, and a histogram for each latency. */

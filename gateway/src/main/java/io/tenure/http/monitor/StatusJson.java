@@ -69,6 +69,9 @@ public final class StatusJson {
     json.putArray("problems").addAll(report.problems().stream().map(StatusJson::toJson).toList());
     json.putArray("failovers")
         .addAll(status.getFailoversList().reversed().stream().map(StatusJson::toJson).toList());
+    if (status.hasSite()) {
+      json.set("site", SiteJson.toJson(status.getSite()));
+    }
     ArrayNode warnings = json.putArray("warnings");
     if (mode.featureLevel() == ClusterMode.PREVIOUS_FEATURE_LEVEL) {
       warnings.add("once every server runs this release, run 'tenure upgrade finalize'");

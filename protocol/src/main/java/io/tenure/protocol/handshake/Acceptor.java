@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,6 +67,7 @@ public final class Acceptor {
   private UUID clusterId;
   private Member identity = Member.NONE;
   private Member channelIdentity = Member.NONE;
+  private LongSupplier termSupplier = () -> 0;
   private BooleanSupplier isolationCheck = () -> false;
 
   /** Creates an acceptor. A process that has no cluster yet passes {@link Hello#ANY_CLUSTER}. */
@@ -98,17 +100,20 @@ public final class Acceptor {
   }
 
   public void setIdentity(Member identity) {
-    setIdentity(identity, 0);
+    setIdentity(identity, () -> 0);
   }
 
   /**
-   * Sets the node's identity. On channels its incarnation includes {@code siteTerm}, so that a
-   * clock sample of the other site's node with the same id starts no session here.
+   * Sets the node's identity. On channels its incarnation includes the site's present term, so that
+   * a clock sample of the other site's node with the same id starts no session here.
    */
-  public void setIdentity(Member identity, long siteTerm) {
+  public void setIdentity(Member identity, LongSupplier termSupplier) {
+    this.termSupplier = termSupplier;
     this.identity = identity;
     channelIdentity =
-        new Member(identity.nodeId(), SiteState.getFirstNumber(siteTerm) + identity.incarnation());
+        new Member(
+            identity.nodeId(),
+            SiteState.getFirstNumber(termSupplier.getAsLong()) + identity.incarnation());
   }
 
   /** Sets the source of {@link Welcome#isolated} for clients. */
@@ -236,7 +241,8 @@ public final class Acceptor {
               agreed.maxVersion(),
               agreed.features(),
               service.getEndpointKind(),
-              hello.role() == Role.CLIENT && isolationCheck.getAsBoolean()));
+              hello.role() == Role.CLIENT && isolationCheck.getAsBoolean(),
+              hello.role() == Role.CLIENT ? termSupplier.getAsLong() : 0));
     }
     ConnectionHandler handler =
         new RefusingHandler(connection, service.acceptConnection(connection, hello));

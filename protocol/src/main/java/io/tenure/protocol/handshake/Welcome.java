@@ -4,6 +4,7 @@ import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.map.Member;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
+import io.tenure.runtime.Extensions;
 import io.tenure.runtime.Message;
 import java.util.UUID;
 
@@ -14,6 +15,7 @@ import java.util.UUID;
  * @param clockNanos the sender's monotonic clock
  * @param wireVersion with {@code features}, what both ends use on this connection
  * @param isolated whether the sender is a node that reaches neither a manager leader nor a primary
+ * @param siteTerm the term of the node's site, in a client's handshake
  */
 public record Welcome(
     UUID clusterId,
@@ -22,8 +24,11 @@ public record Welcome(
     int wireVersion,
     long features,
     EndpointKind endpointKind,
-    boolean isolated)
+    boolean isolated,
+    long siteTerm)
     implements Message {
+  private static final int SITE_TERM_TAG = 95;
+
   public Welcome(UUID clusterId, Member sender, long clockNanos, int wireVersion, long features) {
     this(
         clusterId,
@@ -32,7 +37,8 @@ public record Welcome(
         wireVersion,
         features,
         EndpointKind.SERVER,
-        /* isolated= */ false);
+        /* isolated= */ false,
+        /* siteTerm= */ 0);
   }
 
   @Override
@@ -48,8 +54,9 @@ public record Welcome(
     writer.writeVarInt(wireVersion);
     writer.writeVarLong(features);
     writer.writeEnum(endpointKind);
-    if (isolated) {
-      writer.writeBoolean(true);
+    if (isolated || siteTerm != 0) {
+      writer.writeBoolean(isolated);
+      Extensions.writeVarLong(writer, SITE_TERM_TAG, siteTerm);
     }
   }
 
@@ -61,6 +68,7 @@ public record Welcome(
         reader.readVarInt(),
         reader.readVarLong(),
         reader.readEnum(EndpointKind.values()),
-        reader.getRemaining() > 0 && reader.readBoolean());
+        reader.getRemaining() > 0 && reader.readBoolean(),
+        Extensions.decode(reader).getVarLong(SITE_TERM_TAG));
   }
 }

@@ -447,7 +447,7 @@ public final class ClientEngine {
       routes.applyUpdate(update);
       Objects.requireNonNull(bootstrap).stop();
       bootstrap = null;
-      links.completeBootstrap(link, routes.getAddressesByNodeId());
+      links.completeBootstrap(link, routes.getAddressesByNodeId(), routes.getTerm());
       dispatcher = new CallDispatcher(loop, routes, links, counters);
       responses = new ResponseHandler(loop, dispatcher, links, counters);
       if (links.findGatewayLink() == null) {

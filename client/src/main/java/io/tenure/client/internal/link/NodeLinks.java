@@ -356,8 +356,9 @@ public final class NodeLinks {
    * continue as those to gateways or nodes, so that no handshake is wasted.
    *
    * @param nodeAddresses the map's addresses by node id
+   * @param term the map's term. An endpoint with another one is a node of the other site
    */
-  public void completeBootstrap(Link source, List<@Nullable Address> nodeAddresses) {
+  public void completeBootstrap(Link source, List<@Nullable Address> nodeAddresses, long term) {
     Welcome welcome = Objects.requireNonNull(source.getWelcome());
     if (welcome.endpointKind() == EndpointKind.GATEWAY) {
       List<Address> addresses = new ArrayList<>(endpoints);
@@ -380,7 +381,9 @@ public final class NodeLinks {
             peer != null ? peer.sender().nodeId() : nodeAddresses.indexOf(link.getAddress());
         Address address =
             nodeId >= 0 && nodeId < nodeAddresses.size() ? nodeAddresses.get(nodeId) : null;
-        if (address != null && !getLink(nodeId, address).isOpen()) {
+        if (address != null
+            && (peer == null || peer.siteTerm() == term)
+            && !getLink(nodeId, address).isOpen()) {
           getLink(nodeId, address).adoptConnection(link);
         }
       }

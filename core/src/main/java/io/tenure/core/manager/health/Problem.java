@@ -19,6 +19,7 @@ public record Problem(
     PARTITIONS_UNAVAILABLE,
     PARTITIONS_UNKNOWN,
     NO_MANAGER_LEADER,
+    GRANTS_WITHHELD,
     DISK_FULL,
     MANAGER_DOWN,
     NODE_DOWN,
@@ -26,6 +27,9 @@ public record Problem(
     DATA_DAMAGED,
     SECURITY_FILE_INVALID,
     PARTITIONS_DEGRADED,
+    SITE_UNREACHABLE,
+    NO_STANDBY,
+    STANDBY_LAGGING,
     LOST_RECORDS,
     ACCESS_FILES_DIFFER,
     STORES_REPLACED,
@@ -35,7 +39,15 @@ public record Problem(
     /** Returns false if the kind costs no fault tolerance. Its remedy may need restarts. */
     public boolean blocksRestart() {
       return switch (this) {
-        case LOST_RECORDS, ACCESS_FILES_DIFFER, STORES_REPLACED, MOVE_STUCK, SETTINGS_DIFFER ->
+        case GRANTS_WITHHELD,
+            SITE_UNREACHABLE,
+            NO_STANDBY,
+            STANDBY_LAGGING,
+            LOST_RECORDS,
+            ACCESS_FILES_DIFFER,
+            STORES_REPLACED,
+            MOVE_STUCK,
+            SETTINGS_DIFFER ->
             false;
         default -> true;
       };

@@ -39,6 +39,9 @@ final class ServerProblems {
     status.getReportsByServerMap().forEach(finder::checkStores);
     status.getStorageFaultsByNodeMap().forEach(finder::checkStorage);
     status.getStuckMovesList().forEach(finder::addStuckMoves);
+    if (status.hasSite()) {
+      finder.problems.addAll(new SiteHealth(status.getSite()).listProblems());
+    }
     finder.checkSettings(status.getReportsByServerMap());
     finder.problems.addAll(SecurityWarnings.fromStatus(status).listProblems());
     return finder.problems;
