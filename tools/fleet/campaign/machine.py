@@ -48,6 +48,8 @@ class Machine:
         bundle.write_cluster_file(self.cluster_file, self.host_directory, self.inventory.list_hosts() if address in self.inventory.spares else self.inventory.servers)
 
     def start(self) -> None:
+        if not (self.bundle.directory / "tenure/classes.aot").exists():
+            self.bundle.run_tenure("create-cache")
         start_time = time.monotonic()
         if self.address in self.inventory.servers or self.host_directory.exists():
             self.start_host()
