@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -40,7 +39,11 @@ final class GarbageCollector {
 
   private static final long UNREADABLE_RETRY_NANOS = TimeUnit.MINUTES.toNanos(1);
 
-  private record Move(RowGroup group, KeyHash hash, long source) {}
+  private record Move(RowGroup group, long hashHigh, long hashLow, long source) {
+    KeyHash hash() {
+      return new KeyHash(hashHigh, hashLow);
+    }
+  }
 
   /**
    * The sizes of the log's parts.
@@ -50,12 +53,16 @@ final class GarbageCollector {
    */
   private record Usage(long liveBytes, long garbageBytes, long unflushedBytes, long freeBytes) {}
 
+  /** Keeps the compiler from removing the loads that only fill the CPU's cache. */
+  long prefetchedSum;
+
   private final ValueLog log;
   private final RowIndex index;
   private final RecordBuffer records = new RecordBuffer();
   private final ArrayDeque<RowGroup> unsearchedGroups = new ArrayDeque<>();
   private final ArrayDeque<Move> queuedMoves = new ArrayDeque<>();
   private volatile Set<Segment> selectedSegments = Set.of();
+  private boolean[] selectedIds = {};
   private byte[] readBuffer = new byte[0];
 
   GarbageCollector(ValueLog log, RowIndex index) {
@@ -153,6 +160,8 @@ final class GarbageCollector {
     }
     selectedSegments = selected;
     if (!selected.isEmpty()) {
+      selectedIds = new boolean[Location.MAX_SEGMENT_ID + 1];
+      selected.forEach(segment -> selectedIds[segment.id] = true);
       // A chunk goes to one head, so groups with the same hint follow each other.
       Map<Boolean, List<RowGroup>> groupsByHint =
           index.getGroups().stream().collect(Collectors.partitioningBy(group -> group.cold));
@@ -193,21 +202,25 @@ final class GarbageCollector {
 
   private void searchNextGroup() {
     YieldPoints.yieldIfDue();
-    BitSet segmentIds = new BitSet();
-    selectedSegments.forEach(segment -> segmentIds.set(segment.id));
     RowGroup group = unsearchedGroups.element();
     List<Move> moves = new ArrayList<>();
     group.visitEntries(
+        selectedIds,
         (high, low, location) -> {
-          if (segmentIds.get(Location.getSegmentId(location)) && moves.size() < MAX_QUEUED_MOVES) {
-            moves.add(new Move(group, new KeyHash(high, low), location));
+          if (moves.size() < MAX_QUEUED_MOVES) {
+            moves.add(new Move(group, high, low, location));
           }
         });
     if (moves.size() < MAX_QUEUED_MOVES) {
       unsearchedGroups.remove();
     }
-    moves.sort(Comparator.comparingLong(Move::source));
-    queuedMoves.addAll(moves);
+    // Sorting numbers is several times faster than comparing the scattered objects.
+    long[] order = new long[moves.size()];
+    Arrays.setAll(order, i -> Location.getPosition(moves.get(i).source()) * MAX_QUEUED_MOVES + i);
+    Arrays.sort(order);
+    for (long element : order) {
+      queuedMoves.add(moves.get((int) (element % MAX_QUEUED_MOVES)));
+    }
   }
 
   private void relocateRows(List<Move> moves) throws IOException {
@@ -216,6 +229,10 @@ final class GarbageCollector {
     ValueLog.Chunk chunk = log.appendRecords(records, /* relocated= */ true, cold);
     index.commitChange(
         _ -> {
+          // The CPU overlaps the cache misses of this loop.
+          for (Move move : moves) {
+            prefetchedSum += move.group().prefetchSlot(move.hash());
+          }
           for (int i = 0; i < targets.length; i++) {
             Move move = moves.get(i);
             long target = chunk.resolveLocation(targets[i]);

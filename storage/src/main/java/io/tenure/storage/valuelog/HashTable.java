@@ -105,6 +105,20 @@ final class HashTable {
     }
   }
 
+  /**
+   * Visits the entries whose segment id is set in {@code selectedIds}. An empty slot has id 0,
+   * which is never set, so the loop has one branch, and that is predictable.
+   */
+  void visitEntries(boolean[] selectedIds, EntryVisitor visitor) {
+    MemorySegment words = slots;
+    for (long slot = 0; slot < capacity; slot++) {
+      long lowWord = words.getAtIndex(JAVA_LONG, 2 * slot + 1);
+      if (selectedIds[Location.getSegmentId(lowWord & Location.MASK)]) {
+        visitor.visitEntry(getHighWord(slot), lowWord & ~Location.MASK, lowWord & Location.MASK);
+      }
+    }
+  }
+
   /** A later access fails its bounds check. */
   void freeMemory() {
     NativeCalls.freeMemory(slots);

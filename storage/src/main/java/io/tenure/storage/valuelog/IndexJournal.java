@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Stores the hash index as rows of the ordered store, so that one batch commits keys, inline rows
- * and locations together. Each group has numbered rows of changes. When they take twice the size of
- * its entries, a checkpoint repeats the entries and deletes the earlier rows.
+ * and locations together. Each group has numbered rows of changes. When they take about twice the
+ * size of its entries, a checkpoint repeats the entries and deletes the earlier rows.
  *
  * <pre>
  * 0xFF 0                 the secret of the key hash
@@ -38,6 +38,9 @@ final class IndexJournal {
   private static final int ROW_OVERHEAD_BYTES = 128;
 
   private static final int MIN_CHECKPOINT_INTERVAL_BYTES = 2048;
+
+  /** The fractional parts of its multiples are evenly spread. */
+  private static final double GOLDEN_RATIO = 1.618034;
 
   /** The rows of one group, and the changes for its next one. */
   static final class Position {
@@ -118,12 +121,21 @@ final class IndexJournal {
         });
     for (RowGroup group : changedGroups) {
       group.shrinkTable();
-      if (group.journalPosition.byteCount
-          > 2 * HashTable.SLOT_BYTES * group.getEntryCount() + MIN_CHECKPOINT_INTERVAL_BYTES) {
+      if (group.journalPosition.byteCount > computeMaxJournalBytes(group)) {
         writeCheckpoint(group);
       }
     }
     changedGroups.clear();
+  }
+
+  /**
+   * Returns 1.5 to 2.5 times the size of the entries. Groups grow at similar rates, so with equal
+   * limits the whole index would be written at once.
+   */
+  private static long computeMaxJournalBytes(RowGroup group) {
+    double factor = 1.5 + (RowGroup.getPartition(group.id) * GOLDEN_RATIO) % 1;
+    return (long) (factor * HashTable.SLOT_BYTES * (double) group.getEntryCount())
+        + MIN_CHECKPOINT_INTERVAL_BYTES;
   }
 
   /** It takes several batches. Those that a crash keeps only repeat what earlier rows say. */

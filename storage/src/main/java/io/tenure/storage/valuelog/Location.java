@@ -41,6 +41,11 @@ final class Location {
     return (int) (location >>> OFFSET_SHIFT) & MAX_OFFSET;
   }
 
+  /** Returns the segment id and the offset as one number of 41 bits. */
+  static long getPosition(long location) {
+    return location >>> OFFSET_SHIFT;
+  }
+
   /** Returns the size with padding. */
   static int getRecordBytes(long location) {
     int sizeClass = (int) (location >>> 1) & SIZE_CLASS_MASK;

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.locks.StampedLock;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,10 +111,19 @@ final class RowGroup {
 
   /** Visits every entry. Insertions and removals wait meanwhile. */
   void visitEntries(HashTable.EntryVisitor visitor) {
+    readTable(current -> current.visitEntries(visitor));
+  }
+
+  /** Visits the entries whose segment id is set in {@code selectedIds}. */
+  void visitEntries(boolean[] selectedIds, HashTable.EntryVisitor visitor) {
+    readTable(current -> current.visitEntries(selectedIds, visitor));
+  }
+
+  private void readTable(Consumer<HashTable> reader) {
     long stamp = lock.readLock();
     try {
       if (!dropped) {
-        table.visitEntries(visitor);
+        reader.accept(table);
       }
     } finally {
       lock.unlockRead(stamp);
@@ -126,7 +136,7 @@ final class RowGroup {
 
   /** Reads the first slot of {@code hash}. Only the holder of the commit lock may call it. */
   long prefetchSlot(KeyHash hash) {
-    return table.readHomeSlot(hash.high());
+    return dropped ? 0 : table.readHomeSlot(hash.high());
   }
 
   long getTableBytes() {
