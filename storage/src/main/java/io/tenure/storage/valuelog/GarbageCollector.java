@@ -19,7 +19,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reclaims the space of replaced records. A pass selects the emptiest segments, finds their live
+ * Reclaims the space of replaced records. A pass selects empty and old segments, finds their live
  * records in the index and appends them again, group by group, so that a partition's rows stay
  * together. A segment is deleted once a flush has made the index without it durable.
  */
@@ -42,6 +42,25 @@ final class GarbageCollector {
   private record Move(RowGroup group, long hashHigh, long hashLow, long source) {
     KeyHash hash() {
       return new KeyHash(hashHigh, hashLow);
+    }
+  }
+
+  /**
+   * A segment that a pass may select.
+   *
+   * @param age the number of later segments
+   */
+  private record Candidate(Segment segment, long liveBytes, long byteCount, long age) {
+    Candidate(Segment segment, long age) {
+      this(segment, segment.liveBytes.get(), segment.byteCount, Math.max(0, age));
+    }
+
+    /**
+     * Returns the copied bytes per freed byte, less for an old segment. Many rows of a new one will
+     * soon be replaced, and need no copy if it waits.
+     */
+    double computeCost() {
+      return (double) liveBytes / (double) (byteCount - liveBytes) / Math.sqrt((double) age + 1);
     }
   }
 
@@ -136,23 +155,28 @@ final class GarbageCollector {
     if (usage.garbageBytes() <= allowanceBytes) {
       return false;
     }
-    record Candidate(Segment segment, long liveBytes, long byteCount) {}
+    // On a disk that is short of space, only the immediate gain counts.
+    boolean weighsAge = allowanceBytes > usage.liveBytes() / 3;
+    long lastSequence = log.getLastSequence();
     List<Candidate> candidates =
         log.getSegments().stream()
             .filter(segment -> !log.isDead(segment) && System.nanoTime() - segment.retryNanos >= 0)
-            .map(segment -> new Candidate(segment, segment.liveBytes.get(), segment.byteCount))
+            .map(segment -> new Candidate(segment, weighsAge ? lastSequence - segment.sequence : 0))
             .filter(candidate -> candidate.liveBytes() < candidate.byteCount())
-            .sorted(Comparator.comparingDouble(c -> (double) c.liveBytes() / c.byteCount()))
+            .sorted(Comparator.comparingDouble(Candidate::computeCost))
             .toList();
     long excessBytes = usage.garbageBytes() - (allowanceBytes - allowanceBytes / 8);
     long remainingFreeBytes = usage.freeBytes() / 2;
     int maxCount = Math.max(MIN_PASS_SEGMENTS, log.getSegments().size() / PASSES_PER_LOG);
     Set<Segment> selected = new HashSet<>();
     for (Candidate candidate : candidates) {
-      remainingFreeBytes -= candidate.liveBytes();
-      if (excessBytes <= 0 || selected.size() == maxCount || remainingFreeBytes < 0) {
+      if (excessBytes <= 0 || selected.size() == maxCount) {
         break;
       }
+      if (candidate.liveBytes() > remainingFreeBytes) {
+        continue;
+      }
+      remainingFreeBytes -= candidate.liveBytes();
       excessBytes -= candidate.byteCount() - candidate.liveBytes();
       log.sealSegment(candidate.segment());
       candidate.segment().referenceCount.incrementAndGet();

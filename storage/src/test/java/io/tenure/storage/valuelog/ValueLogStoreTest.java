@@ -227,6 +227,30 @@ final class ValueLogStoreTest {
   }
 
   @Test
+  void leavesNewSegmentsUntilTheirHotRowsAreReplaced() throws IOException {
+    int rowCount = 10_000;
+    int roundCount = 600;
+    int rowsPerRound = 100;
+    ValueLogStore store = node.openStore();
+    putRows(0, 0, rowCount, 400);
+    int loadSegmentCount = node.directory.listFiles().size();
+    for (int round = 0; round < roundCount; round++) {
+      for (int count = 0; count < rowsPerRound; count++) {
+        // Approximately Zipf's distribution.
+        int number = (int) Math.pow(rowCount, node.random.nextDouble());
+        node.putRow(createKey(0, number), node.createValue(400));
+      }
+      node.collectAllGarbage();
+    }
+    store.flush();
+
+    double writtenSegmentCount = (double) loadSegmentCount * roundCount * rowsPerRound / rowCount;
+    int lastId = Segment.parseName(node.directory.listFiles().getLast());
+    double copiesPerWrite = (lastId - loadSegmentCount) / writtenSegmentCount - 1;
+    assertThat(copiesPerWrite).isLessThan(0.95); // It is 1.11 if only emptiness counts.
+  }
+
+  @Test
   void reclaimsSmallShareOfGarbageOnNearlyFullDisk() throws IOException {
     ValueLogStore store = node.openStore();
     putRows(0, 0, 5000, 400);
