@@ -44,8 +44,7 @@ class Kubelet:
 
     def add_machine(self, name: str, zone: str) -> None:
         capacity = {"cpu": "8", "memory": "32Gi", "pods": "110"}
-        # The API server copies the second label to pods from 1.35 on, and its feature gate the third before that.
-        labels = {"kubernetes.io/hostname": name, "topology.kubernetes.io/zone": zone, "topology.k8s.io/zone": zone}
+        labels = {"kubernetes.io/hostname": name, "topology.kubernetes.io/zone": zone}
         self.api.call_api("POST", "/api/v1/nodes", {
             "metadata": {"name": name, "labels": labels},
             "status": {"capacity": capacity, "allocatable": capacity, "conditions": [{"type": "Ready", "status": "True"}]}})
@@ -134,8 +133,7 @@ class PodRunner:
 
     def read_field(self, path: str) -> str:
         if label := re.fullmatch(r"metadata\.labels\['(.*)']", path):
-            labels = self.pod["metadata"]["labels"]
-            return str(labels.get(label[1], labels.get(label[1].replace("kubernetes.io", "k8s.io"), "")))
+            return str(self.pod["metadata"]["labels"].get(label[1], ""))
         section, name = path.split(".")
         return str(self.pod[section][name])
 

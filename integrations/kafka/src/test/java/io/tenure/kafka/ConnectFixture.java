@@ -2,6 +2,8 @@ package io.tenure.kafka;
 
 import static io.tenure.testing.Polling.waitUntil;
 
+import io.tenure.cli.local.LocalCluster;
+import io.tenure.cli.security.SecurityDirectory;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,13 +61,18 @@ final class ConnectFixture implements AutoCloseable {
     return connect;
   }
 
-  void startConnector(String endpoints, int taskCount) {
+  void startConnector(LocalCluster tenure, int taskCount) {
+    SecurityDirectory security = tenure.findSecurityDirectory();
+    if (security != null) {
+      settings.put(SourceConfig.CA_FILE, security.getCaFile().toString());
+      settings.put(SourceConfig.CERTIFICATE_FILE, security.getCertificateFile(SecurityDirectory.ADMIN).toString());
+    }
     settings.put("connector.class", TenureSourceConnector.class.getName());
     settings.put("exactly.once.support", "required");
     settings.put("transforms", "faults");
     settings.put("transforms.faults.type", TaskFaults.class.getName());
     settings.put("producer.override.batch.size", "262144");
-    settings.put(SourceConfig.ENDPOINTS, endpoints);
+    settings.put(SourceConfig.ENDPOINTS, tenure.getEndpoints());
     settings.put(SourceConfig.START, "earliest");
     settings.put(SourceConfig.TOPIC, TOPIC);
     settings.put(SourceConfig.TOPIC_PARTITIONS, Integer.toString(TOPIC_PARTITION_COUNT));

@@ -28,7 +28,7 @@ class ExactlyOnceTest {
   void deliversEachAcknowledgedWriteOnceThroughKilledTasksAndAFailover() throws Exception {
     try (LocalCluster tenure =
             LocalCluster.open(
-                directory, ClusterLayout.createOnFreePorts(3, 1, 130), Map.of(), List.of());
+                directory, ClusterLayout.createOnFreePorts(3, 1, 130), Map.of(), List.of(), /* secure= */ true);
         ConnectFixture connect = new ConnectFixture(2);
         TopicAudit audit = new TopicAudit(connect.getCluster().kafka())) {
       tenure.start();
@@ -39,7 +39,7 @@ class ExactlyOnceTest {
             CompletableFuture.supplyAsync(
                 () -> writeKeys(client, stopped), Thread.ofPlatform().daemon()::start);
         try {
-          connect.startConnector(tenure.getEndpoints(), 2);
+          connect.startConnector(tenure, 2);
           for (Runnable fault :
               List.<Runnable>of(
                   connect::killTask,

@@ -76,7 +76,7 @@ public final class FactoryBenchmark implements Callable<Integer> {
         ConnectFixture connect = new ConnectFixture(1);
         TopicAudit audit = new TopicAudit(connect.getCluster().kafka())) {
       tenure.start();
-      connect.startConnector(tenure.getEndpoints(), taskCount);
+      connect.startConnector(tenure, taskCount);
       Path loadLog = directory.resolve("load.log");
       Process load = startLoad(tenure, loadLog);
       try {

@@ -11,6 +11,7 @@ import io.tenure.client.Lock;
 import io.tenure.client.LockOptions;
 import io.tenure.client.TenureClient;
 import io.tenure.embedded.EmbeddedCluster;
+import io.tenure.server.process.PortReservation;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -171,6 +172,17 @@ class TenureSourceTaskTest {
     offsets.clear();
     settings.put(SourceConfig.FORMAT, "value");
     assertThat(runTask(2)).extracting(SourceRecord::value).containsExactly(value, null);
+  }
+
+  @Test
+  void waitsForAClusterThatIsDown() throws Exception {
+    try (PortReservation ports = PortReservation.reservePorts(0)) {
+      settings.put(SourceConfig.ENDPOINTS, ports.getAddress(0).toString());
+      TenureSourceTask task = startTask(1, 0);
+
+      assertThat(task.poll()).isEmpty();
+      task.stop();
+    }
   }
 
   @Test
