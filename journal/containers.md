@@ -50,3 +50,9 @@ umoci writes no index of several architectures, so the script writes the layout 
 | 1 s | 0 | 435 ms |
 
 A library cannot change that cache for its application, so the docs name the option.
+
+## Arm64
+
+The `arm64` image booted as the initial file system of Debian's kernel 6.12 under `qemu-system-aarch64`. A node mapped all four native libraries, served over TLS, and kept its keys through a restart.
+Under `lock run` as user 10001, a traced shell ran a set-user-ID `id`, which printed 0, so the new restart code works. One `put` could not connect within its timeout, because the emulated JVM took a minute to start.
+Emulation on x86-64 has that machine's memory ordering, so nothing has tested the release and acquire in `HashTable`.

@@ -54,12 +54,11 @@ final class RecordFormat {
     String key = change.key();
     byte[] value = change.kind() == Change.Kind.PUT ? change.value() : null;
     SourceRecord record =
-        new SourceRecord(
-            shard.sourcePartition(),
+        new ChangeRecord(
+            shard,
             offset,
             topic,
             topicPartitionCount == 0 ? null : change.partition() % topicPartitionCount,
-            Schema.STRING_SCHEMA,
             key.isEmpty() ? formatKeylessName(change) : key,
             valueOnly ? Schema.OPTIONAL_BYTES_SCHEMA : CHANGE_SCHEMA,
             valueOnly ? value : createStruct(change, key, value));

@@ -65,7 +65,9 @@ final class ConnectFixture implements AutoCloseable {
     SecurityDirectory security = tenure.findSecurityDirectory();
     if (security != null) {
       settings.put(SourceConfig.CA_FILE, security.getCaFile().toString());
-      settings.put(SourceConfig.CERTIFICATE_FILE, security.getCertificateFile(SecurityDirectory.ADMIN).toString());
+      settings.put(
+          SourceConfig.CERTIFICATE_FILE,
+          security.getCertificateFile(SecurityDirectory.ADMIN).toString());
     }
     settings.put("connector.class", TenureSourceConnector.class.getName());
     settings.put("exactly.once.support", "required");

@@ -28,7 +28,11 @@ class ExactlyOnceTest {
   void deliversEachAcknowledgedWriteOnceThroughKilledTasksAndAFailover() throws Exception {
     try (LocalCluster tenure =
             LocalCluster.open(
-                directory, ClusterLayout.createOnFreePorts(3, 1, 130), Map.of(), List.of(), /* secure= */ true);
+                directory,
+                ClusterLayout.createOnFreePorts(3, 1, 130),
+                Map.of(),
+                List.of(),
+                /* secure= */ true);
         ConnectFixture connect = new ConnectFixture(2);
         TopicAudit audit = new TopicAudit(connect.getCluster().kafka())) {
       tenure.start();

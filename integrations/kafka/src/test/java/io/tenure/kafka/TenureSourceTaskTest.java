@@ -4,6 +4,7 @@ import static io.tenure.testing.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tenure.client.Change;
 import io.tenure.client.FeedCursor;
 import io.tenure.client.FeedOptions;
 import io.tenure.client.FeedReader;
@@ -18,9 +19,12 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.StreamSupport;
 import org.apache.kafka.common.metrics.PluginMetrics;
 import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.errors.ConnectException;
@@ -172,6 +176,31 @@ class TenureSourceTaskTest {
     offsets.clear();
     settings.put(SourceConfig.FORMAT, "value");
     assertThat(runTask(2)).extracting(SourceRecord::value).containsExactly(value, null);
+  }
+
+  @Test
+  void computesNoOffsetToHashARecord() {
+    client.put("hashed/key", "");
+    try (FeedReader reader = client.openFeed(FeedOptions.fromSnapshot().prefix("hashed/"))) {
+      Change change =
+          StreamSupport.stream(reader.spliterator(), false)
+              .flatMap(batch -> batch.changes().stream())
+              .iterator()
+              .next();
+      Shard shard = Shard.create(0, PARTITION_COUNT);
+      AtomicInteger computationCount = new AtomicInteger();
+      Map<String, String> offset =
+          shard.createOffset(
+              () -> {
+                computationCount.incrementAndGet();
+                return reader.cursor();
+              });
+      SourceRecord record =
+          new RecordFormat(new SourceConfig(settings)).createRecord(change, shard, offset);
+
+      assertThat(new HashSet<>(List.of(record))).hasSize(1);
+      assertThat(computationCount).hasValue(0);
+    }
   }
 
   @Test
