@@ -34,6 +34,8 @@ final class FloorCopier implements HistoryCopier {
    */
   private static final int MAX_LATER_SOURCE_FAILURES = 3;
 
+  private static final Member ACTIVE_SITE = new Member(ReplicaTransfer.ACTIVE_SITE_NODE_ID, 1);
+
   private final NodeContext node;
   private final Member self;
   private final ClusterMap map;
@@ -115,7 +117,9 @@ final class FloorCopier implements HistoryCopier {
     if (download == null && node.loop().getNanos() >= retryNanos) {
       List<Member> untried =
           sources.stream().filter(source -> !exhaustedSources.contains(source)).toList();
-      startDownload(untried.isEmpty() && takeRecheck() ? sources : untried, config.primary());
+      startDownload(
+          untried.isEmpty() && takeRecheck() ? sources : untried,
+          config.primary().equals(self) ? ACTIVE_SITE : config.primary());
     }
   }
 
@@ -226,7 +230,7 @@ final class FloorCopier implements HistoryCopier {
         .filter(member -> !config.assigned().contains(member.nodeId()))
         .forEach(sources::add);
     if (map.getMode().site().isStandby() && config.primary().equals(self)) {
-      sources.add(new Member(ReplicaTransfer.ACTIVE_SITE_NODE_ID, 1));
+      sources.add(ACTIVE_SITE);
     }
     return sources;
   }
@@ -240,7 +244,9 @@ final class FloorCopier implements HistoryCopier {
     return true;
   }
 
-  /** The first attempt goes to the primary, which has just proved to be reachable. */
+  /**
+   * The first attempt goes to the source of the snapshot, which has just proved to be reachable.
+   */
   private void startDownload(List<Member> candidates, Member primary) {
     if (candidates.isEmpty()) {
       return;

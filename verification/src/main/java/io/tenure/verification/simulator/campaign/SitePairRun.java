@@ -64,6 +64,7 @@ public final class SitePairRun {
   private final boolean losesData;
   private final Map<SimulatedCluster, FaultInjector> faultsBySite = new LinkedHashMap<>();
   private boolean recoveredByForce;
+  private boolean promotedByForce;
 
   public SitePairRun(long seed) {
     plan = RunPlan.drawPlan(seed);
@@ -137,6 +138,7 @@ public final class SitePairRun {
     workload.stopWriting();
     awaitCondition("every call has ended", workload::hasStoppedWriting);
     checkLastSwitchover();
+    declareLostHistory();
     awaitCondition("locks are granted", workload::tryAcquireLocks);
     if (!recoveredByForce) {
       workload.checkAccounts();
@@ -222,16 +224,16 @@ public final class SitePairRun {
     if (SitePair.getState(standby).role() != SiteRole.STANDBY) {
       return; // A sealed site completes no move.
     }
-    FaultInjector faults = Objects.requireNonNull(faultsBySite.get(standby));
-    faults.pauseFaults(/* restartsServers= */ true);
-    awaitCondition("the standby is replicated", () -> isReplicated(standby));
-    SimulatedNode node = choices.drawElement(standby.getNodes());
-    node.losePower();
-    node.wipeDisk();
-    node.start();
-    cluster.runFor(Duration.ofSeconds(1));
-    awaitCondition("the standby is replicated again", () -> isReplicated(standby));
-    faults.resumeFaults();
+    runWithoutFaults(
+        () -> {
+          awaitCondition("the standby is replicated", () -> isReplicated(standby));
+          SimulatedNode node = choices.drawElement(standby.getNodes());
+          node.losePower();
+          node.wipeDisk();
+          node.start();
+          cluster.runFor(Duration.ofSeconds(1));
+          awaitCondition("the standby is replicated again", () -> isReplicated(standby));
+        });
   }
 
   private void runDisaster(DisasterWorkload workload) {
@@ -264,6 +266,7 @@ public final class SitePairRun {
           .forEach(powerLost ? SimulatedServer::losePower : SimulatedServer::freeze);
     }
     for (int attempt = 0; attempt < 10 && !newSite.equals(pair.getActive()); attempt++) {
+      promotedByForce = true;
       pair.runCommand(newSite, SiteRequest.newBuilder().setPromote(true));
       cluster.runFor(choices.drawMillis(100, 1_500));
     }
@@ -315,6 +318,26 @@ public final class SitePairRun {
                 return site.isHealthy();
               });
         });
+  }
+
+  /**
+   * A forced promotion or recovery can precede the copy of the history, which leaves a gap (R23).
+   */
+  private void declareLostHistory() {
+    cluster.runFor(Duration.ofSeconds(15));
+    SimulatedCluster site = pair.getActive();
+    for (int partition : listPartitions()) {
+      long floorIndex = cluster.getCommittedLog(partition).getFloorIndex();
+      if ((recoveredByForce || promotedByForce)
+          && site.getConfig(partition).inSync().stream()
+              .allMatch(
+                  member ->
+                      site.getNode(member.nodeId()).getFirstRetainedIndex(partition)
+                          > floorIndex)) {
+        cluster.getCoverage().increment("operator.history_declared_lost");
+        cluster.awaitResult(site.getOperator().declareHistoryLost(partition));
+      }
+    }
   }
 
   private void runWithoutFaults(Runnable action) {
