@@ -71,7 +71,10 @@ final class PartitionCopier {
     this.log = replica.getLog();
     this.partition = log.getPartition();
     this.primaryEpoch = primaryEpoch;
-    this.lag = new CopyLag(context.getNanos());
+    // When this replica last had every record is unknown, but it was no earlier than the last one.
+    long nowNanos = context.getNanos();
+    long ageMicros = log.getClock().getTimeMicros(nowNanos) - log.getState().getAppliedTimeMicros();
+    this.lag = new CopyLag(nowNanos - 1000 * Math.max(0, ageMicros));
   }
 
   /** Runs several times per second. Returns whether a newer map of the active site might help. */

@@ -215,7 +215,7 @@ public final class SitePairRun {
       cluster.getCoverage().increment("site.detaches");
       pair.awaitCommand(pair.getActive(), SiteRequest.newBuilder().setDetach(true));
       cluster.runFor(choices.drawMillis(1, 3_000));
-      awaitPair();
+      runWithoutFaults(this::awaitPair);
     }
   }
 

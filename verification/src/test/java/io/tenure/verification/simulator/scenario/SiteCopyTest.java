@@ -5,10 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.client.FeedCursor;
 import io.tenure.client.FeedOptions;
 import io.tenure.client.FeedReader;
+import io.tenure.client.Lock;
 import io.tenure.client.TenureClient;
 import io.tenure.core.Counters;
+import io.tenure.core.manager.proto.AdminReply;
+import io.tenure.core.manager.proto.AdminRequest;
+import io.tenure.core.manager.proto.Change;
 import io.tenure.core.manager.proto.NodeLifecycle;
+import io.tenure.core.manager.proto.RestoreChange;
 import io.tenure.core.manager.proto.SiteRequest;
+import io.tenure.protocol.map.ClusterMode;
 import io.tenure.verification.simulator.SimulatedCluster;
 import io.tenure.verification.simulator.SimulatedNode;
 import io.tenure.verification.simulator.SimulatedServer;
@@ -131,6 +137,126 @@ class SiteCopyTest {
         () -> drained.getLog(0).getLastIndex() == 0 && drained.getLog(1).getLastIndex() == 0);
     sites.putKey(0, "later");
     sites.pair.awaitStandby();
+  }
+
+  @Test
+  void keepsUpWithTransactionsWithoutPause() {
+    SiteScenario sites = SiteScenario.startSites();
+    long endNanos = sites.cluster.getNanos() + Duration.ofSeconds(2).toNanos();
+
+    sites.cluster.awaitResult(
+        CompletableFuture.allOf(
+            IntStream.range(0, 4)
+                .mapToObj(i -> repeatTransaction(sites, "key/" + i, endNanos))
+                .toArray(CompletableFuture<?>[]::new)));
+
+    sites.cluster.runUntil(sites.pair::isStandbyCaughtUp, Duration.ofMillis(500));
+  }
+
+  private static CompletableFuture<Boolean> repeatTransaction(
+      SiteScenario sites, String name, long endNanos) {
+    return sites.cluster.getNanos() >= endNanos
+        ? CompletableFuture.completedFuture(true)
+        : sites
+            .client
+            .transaction()
+            .put(sites.createKey(0, name), "value")
+            .put(sites.createKey(1, name), "value")
+            .commitWithResultAsync()
+            .thenCompose(_ -> repeatTransaction(sites, name, endNanos));
+  }
+
+  @Test
+  void copiesRestoredCluster() {
+    SiteScenario sites = new SiteScenario(spec -> spec.baseIndex = 1L << 45);
+    SimulatedCluster active = sites.pair.getActive();
+    active.commitChanges(
+        Change.newBuilder()
+            .setRestore(
+                RestoreChange.newBuilder().setExpectedId(active.getMap().getMode().restoreId()))
+            .build());
+    long version = sites.putKey(0, "key");
+
+    sites.startStandby().pair.switchOver();
+
+    assertThat(
+            sites
+                .cluster
+                .awaitResult(sites.client.getAsync(sites.createKey(0, "key")))
+                .orElseThrow()
+                .version())
+        .isEqualTo(version);
+    assertThat(sites.putKey(0, "key")).isGreaterThan(version);
+  }
+
+  @Test
+  void copiesLogFromBeforeTheUpgrade() {
+    SiteScenario sites =
+        new SiteScenario(spec -> spec.featureLevel = ClusterMode.PREVIOUS_FEATURE_LEVEL);
+    Lock lock = sites.awaitLock(sites.client, "lock");
+    sites.cluster.runFor(Duration.ofSeconds(5));
+    sites.cluster.awaitResult(sites.pair.getActive().getOperator().finalizeUpgrade());
+
+    sites.startStandby().pair.switchOver();
+
+    sites.cluster.runFor(SiteScenario.MAX_LEASE_PERIOD.multipliedBy(2));
+    assertThat(lock.isHeld()).isTrue();
+  }
+
+  @Test
+  void copiesAgainAfterLosingEveryDisk() {
+    SiteScenario sites = SiteScenario.startSites();
+    commitTransaction(sites);
+    sites.pair.awaitStandby();
+    SimulatedCluster standby = sites.pair.getStandby();
+    for (SimulatedNode node : standby.getNodes()) {
+      node.losePower();
+    }
+    for (SimulatedNode node : standby.getNodes()) {
+      node.wipeDisk();
+      node.start();
+    }
+    sites.cluster.runFor(Duration.ofSeconds(3));
+
+    for (int partition = 0; partition < 2; partition++) {
+      assertThat(
+              sites
+                  .cluster
+                  .awaitResult(
+                      standby
+                          .getOperator()
+                          .recoverPartition(partition, /* holdersStopped= */ false))
+                  .hasError())
+          .isFalse();
+    }
+
+    sites.pair.switchOver();
+    assertThat(sites.cluster.awaitResult(sites.client.getAsync(sites.createKey(0, "part"))))
+        .isPresent();
+    sites.awaitLock(sites.client, "lock");
+  }
+
+  @Test
+  void reportsLagAfterRestartWithoutTheActiveSite() {
+    SiteScenario sites = SiteScenario.startSites();
+    sites.pair.getActive().getServers().forEach(SimulatedServer::losePower);
+    sites.cluster.runFor(Duration.ofSeconds(30));
+    SimulatedCluster standby = sites.pair.getStandby();
+
+    standby.getNodes().forEach(SimulatedNode::restart);
+    sites.cluster.runFor(Duration.ofSeconds(3));
+
+    AdminReply reply =
+        sites.cluster.awaitResult(
+            standby
+                .getOperator()
+                .sendRequest(
+                    AdminRequest.newBuilder()
+                        .setSite(SiteRequest.newBuilder().setStatus(true))
+                        .build()));
+    assertThat(reply.getSite().getPartitionsList())
+        .hasSize(2)
+        .allMatch(report -> report.getLagMillis() >= 30_000);
   }
 
   private static void commitTransaction(SiteScenario sites) {

@@ -1,0 +1,31 @@
+package io.tenure.verification.simulator.campaign;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** The first seeds of two sites. */
+@Tag("slow")
+class SitePairRunTest {
+  private static final int SEED_COUNT = 10;
+
+  @Test
+  void fixedSeedsPassAndCoverPromotions() {
+    List<SeedResult> results =
+        LongStream.range(0, SEED_COUNT).mapToObj(seed -> new SitePairRun(seed).execute()).toList();
+
+    for (SeedResult result : results) {
+      if (result.failure() != null) {
+        throw new AssertionError(
+            "reproduce with: verification/simulate --sites --replay " + result.seed(),
+            result.failure());
+      }
+    }
+    assertThat(results)
+        .flatMap(result -> result.coverage().getCounts().keySet())
+        .contains("site.switchovers", "site.forced_promotions", "site.lost_records");
+  }
+}
