@@ -232,7 +232,9 @@ public final class SimulatedCluster {
   }
 
   public List<SimulatedGateway> getGateways() {
-    return Collections.unmodifiableList(gateways);
+    return pair == null
+        ? Collections.unmodifiableList(gateways)
+        : pair.getSites().getFirst().getGateways();
   }
 
   public List<SimulatedNode> getNodes() {

@@ -72,7 +72,7 @@ public final class SitePairRun {
     ClusterSpec spec = plan.cluster();
     spec.featureLevel = ClusterMode.MAX_FEATURE_LEVEL;
     spec.nodeSettings.recordAges = true;
-    spec.gatewayCount = 0;
+    spec.gatewayCount = losesData ? 0 : spec.gatewayCount;
     spec.hostCount = 0;
     spec.nodeCount = Math.min(spec.nodeCount, 5);
     spec.managerCount = 3;

@@ -53,6 +53,7 @@ class SiteCopyTest {
 
     sites.pair.switchOver();
 
+    assertThat(sites.pair.getActive().getPrimary(0).getFirstRetainedIndex(0)).isEqualTo(1);
     FeedReader reader =
         sites.cluster.awaitResult(sites.client.openFeedAsync(FeedOptions.from(start)));
     assertThat(sites.readKeys(reader, keyCount)).hasSize(keyCount).doesNotHaveDuplicates();

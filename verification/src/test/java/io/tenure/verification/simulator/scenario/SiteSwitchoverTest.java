@@ -113,6 +113,7 @@ class SiteSwitchoverTest {
     active.getPrimary(0).restart();
 
     sites.cluster.runUntil(() -> SitePair.getState(active).role() == SiteRole.ACTIVE);
+    sites.cluster.runUntil(() -> active.isServing(0) && active.isServing(1), Duration.ofSeconds(1));
     sites.putKey(0, "key");
     sites.putKey(1, "key");
 
