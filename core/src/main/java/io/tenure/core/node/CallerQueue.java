@@ -44,9 +44,9 @@ final class CallerQueue {
           MemoryBudget.BUFFER_LIMIT_NAME, "the node is receiving too many large requests");
   private static final Result COMMIT_REFUSAL =
       createRefusal("commit_queue", "the node's storage is behind with earlier writes");
-  private static final Result STEP_REFUSAL =
+  private static final Result ABANDONED_REFUSAL =
       new Result.Failure(
-          ErrorCode.UNAVAILABLE, "a step of the transaction timed out in the call queue");
+          ErrorCode.UNAVAILABLE, "a node's call timed out in the call queue");
 
   final CallQueues queues;
   final Caller caller;
@@ -178,9 +178,9 @@ final class CallerQueue {
   }
 
   private int startCall(CallFlow flow, PendingCall call) {
-    if (call.isAbandonedStep(queues.getTickNanos())) {
+    if (call.isAbandoned(queues.getTickNanos())) {
       flow.removeFirst(call);
-      call.sendResult(STEP_REFUSAL);
+      call.sendResult(ABANDONED_REFUSAL);
       return call.memoryBytes;
     }
     boolean refused = false;

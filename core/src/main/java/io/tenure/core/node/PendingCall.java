@@ -153,10 +153,15 @@ final class PendingCall implements ClientCall {
         && transaction.crossPartition();
   }
 
-  /** Returns whether this is a read or a prepare for which its home no longer waits. */
-  boolean isAbandonedStep(long nowNanos) {
+  /**
+   * Returns whether another node has sent this call and no longer waits for it. A step that ends a
+   * transaction is useful even then.
+   */
+  boolean isAbandoned(long nowNanos) {
     return nowNanos - queuedNanos >= PrimaryReader.TIMEOUT_NANOS
-        && (request.operation() instanceof TransactionStep.Read
+        && request.deadlineMillis() == PrimaryReader.NO_DEADLINE_MILLIS
+        && (kind == CallKind.READ
+            || request.operation() instanceof Operation.CheckToken
             || request.operation() instanceof TransactionStep.Prepare);
   }
 

@@ -45,7 +45,7 @@ final class PrimaryReader {
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
 
   /** A deadline that never passes. This node does not know the primary's clock. */
-  private static final long NO_DEADLINE_MILLIS = Long.MAX_VALUE / 2;
+  static final long NO_DEADLINE_MILLIS = Long.MAX_VALUE / 2;
 
   private static final class Read {
     final int partition;
