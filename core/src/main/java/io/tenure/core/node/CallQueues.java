@@ -28,6 +28,7 @@ final class CallQueues {
   final EventLoop loop;
   final Admission admission;
   final Counters counters;
+  final ValueBuffers valueBuffers = new ValueBuffers();
 
   /** Evaluates, parks or redirects a call that has left its queue. */
   final Consumer<PendingCall> router;
@@ -37,6 +38,14 @@ final class CallQueues {
   private long callerCount;
   private long queuedBytes;
   private long tickNanos;
+
+  private final Runnable expiryTask = this::expireResponseNanos;
+  private long responseNanos;
+
+  /** Whether {@link #responseNanos} was read in this iteration, and after the last arrival. */
+  private boolean responseNanosValid;
+
+  private boolean expiryDeferred;
 
   CallQueues(NodeContext context, Consumer<PendingCall> router) {
     this.loop = context.loop();
@@ -80,6 +89,32 @@ final class CallQueues {
   /** Returns the time of the last tick, which is precise enough for queue delays. */
   long getTickNanos() {
     return tickNanos;
+  }
+
+  /** Must precede the response to a request that has just arrived. */
+  void recordArrival() {
+    responseNanosValid = false;
+  }
+
+  /**
+   * Returns a reading of the clock from after every request's arrival (R21). Responses share it,
+   * because a reading makes the CPU wait for all of its pending cache misses.
+   */
+  long getResponseNanos() {
+    if (!responseNanosValid) {
+      responseNanosValid = true;
+      responseNanos = loop.getNanos();
+      if (!expiryDeferred) {
+        expiryDeferred = true;
+        loop.defer(expiryTask);
+      }
+    }
+    return responseNanos;
+  }
+
+  private void expireResponseNanos() {
+    responseNanosValid = false;
+    expiryDeferred = false;
   }
 
   void addQueuedBytes(long byteCount) {

@@ -264,7 +264,7 @@ final class CallerQueue {
           .recordWrite(request.operation(), written.index());
     }
     connection.send(
-        new Response(request.sequence(), request.attempt(), result, queues.loop.getNanos()));
+        new Response(request.sequence(), request.attempt(), result, queues.getResponseNanos()));
     output.chargeOutput();
   }
 

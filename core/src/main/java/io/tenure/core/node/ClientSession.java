@@ -163,6 +163,7 @@ final class ClientSession implements ConnectionHandler {
   }
 
   private void handleRequest(Request request, int frameBytes, boolean relayed) {
+    queue.queues.recordArrival();
     int expectedPartition;
     try {
       // Authorization, routing and relaying quote, index and encode the operation's fields.

@@ -30,6 +30,7 @@ final class PendingCall implements ClientCall {
   private final boolean urgent;
   private boolean evaluated;
   private boolean answered;
+  private byte @Nullable [] valueBuffer;
 
   /** The next call of the same {@link CallFlow}. */
   @Nullable PendingCall next;
@@ -170,6 +171,12 @@ final class PendingCall implements ClientCall {
   }
 
   @Override
+  public byte[] allocateValueBuffer(int byteCount) {
+    valueBuffer = owner.queues.valueBuffers.acquireBuffer(byteCount);
+    return valueBuffer;
+  }
+
+  @Override
   public void sendResult(Result result) {
     if (answered) {
       throw new IllegalStateException(
@@ -177,6 +184,9 @@ final class PendingCall implements ClientCall {
               .formatted(request.sequence(), request.clientId()));
     }
     answered = owner.completeCall(this, result);
+    if (answered && valueBuffer != null) {
+      owner.queues.valueBuffers.releaseBuffer(valueBuffer);
+    }
     if (answered && timer != null) {
       timer.endCall(this);
     }

@@ -72,6 +72,14 @@ public interface ClientCall {
     return true;
   }
 
+  /**
+   * Returns an array of at least {@code byteCount}, up to {@code RowCache.MAX_COPIED_ROW_BYTES},
+   * for the value of this call's result. It may be reused once the call is answered.
+   */
+  default byte[] allocateValueBuffer(int byteCount) {
+    return new byte[byteCount];
+  }
+
   /** Answers the attempt. Called exactly once. */
   void sendResult(Result result);
 }

@@ -36,10 +36,13 @@ public final class LoadQueue {
     return tasks.isEmpty();
   }
 
-  /** Returns the committed row of {@code key} if it can be read now. */
+  /**
+   * Returns the committed row of {@code key} if it can be read now. A value of up to {@link
+   * RowCache#MAX_COPIED_ROW_BYTES} is valid only until the cache's next change or eviction.
+   */
   public @Nullable Row findReadyRow(Key key) {
     long address = rows.findReadyAddress(key);
-    return address == RowIndex.NO_ADDRESS ? null : rows.readRow(address);
+    return address == RowIndex.NO_ADDRESS ? null : rows.viewRow(address);
   }
 
   public boolean isReady(KeyAccess access) {

@@ -22,6 +22,7 @@ public final class RowPrefetcher {
 
   private final RowCache cache;
   private final int[] pendingHashes = new int[MAX_PENDING_KEYS];
+  private final long[] addresses = new long[MAX_PENDING_KEYS];
   private int pendingCount;
 
   public RowPrefetcher(RowCache cache) {
@@ -78,11 +79,17 @@ public final class RowPrefetcher {
     for (int i = 0; i < count; i++) {
       sum += cache.index.prefetchSlot(pendingHashes[i]);
     }
+    // Each loop takes one step of the chain from a slot to a value, and has no branch on its loads.
+    int rowCount = 0;
     for (int i = 0; i < count; i++) {
-      long address = cache.index.findFirstAddress(pendingHashes[i]);
-      if (address != RowIndex.NO_ADDRESS) {
-        sum += loadRowStart(cache.getSegment(address).array, RowCache.getOffset(address));
-      }
+      addresses[rowCount] = cache.index.findFirstAddress(pendingHashes[i]);
+      rowCount += Long.signum(addresses[rowCount] - RowIndex.NO_ADDRESS);
+    }
+    for (int i = 0; i < rowCount; i++) {
+      sum += cache.getSegment(addresses[i]).endOffset;
+    }
+    for (int i = 0; i < rowCount; i++) {
+      sum += loadRowStart(cache.getSegment(addresses[i]).array, RowCache.getOffset(addresses[i]));
     }
     cache.prefetchedSum += sum;
   }

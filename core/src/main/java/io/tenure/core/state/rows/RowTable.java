@@ -230,7 +230,11 @@ public final class RowTable {
     return isQueued(findPinnedKey(key, computeHash(key)));
   }
 
-  Row readRow(long address) {
+  Row viewRow(long address) {
+    return cache.getSegment(address).viewRow(RowCache.getOffset(address));
+  }
+
+  private Row readRow(long address) {
     return cache.getSegment(address).readRow(RowCache.getOffset(address));
   }
 

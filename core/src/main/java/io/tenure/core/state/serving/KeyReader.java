@@ -4,6 +4,7 @@ import io.tenure.core.state.ClientCall;
 import io.tenure.core.state.committed.CommittedState;
 import io.tenure.core.state.format.Key;
 import io.tenure.core.state.rows.Row;
+import io.tenure.core.state.rows.RowCache;
 import io.tenure.protocol.LeaseIds;
 import io.tenure.protocol.Origins;
 import io.tenure.protocol.request.Result;
@@ -44,18 +45,29 @@ final class KeyReader {
       row = state.getLatestRow(key);
       readIndex = state.getLastIndex();
     }
-    Result result =
-        row.isPresent()
-            ? new Result.Found(
-                row.array(),
-                row.valueOffset(),
-                row.valueLength(),
-                row.getVersion(),
-                readIndex,
-                Origins.toLeaseId(row.leaseId()),
-                row.getRemainingTtlMillis(state.getTtlTimeMicros(row)))
-            : new Result.NotFound(readIndex);
-    responder.sendObservedResult(call, readIndex, result);
+    responder.sendObservedResult(
+        call,
+        readIndex,
+        row.isPresent() ? createResult(call, row, readIndex) : new Result.NotFound(readIndex));
+  }
+
+  /** Copies a small value, whose array the cache may change before the reply is confirmed. */
+  private Result createResult(ClientCall call, Row row, long readIndex) {
+    byte[] array = row.array();
+    int valueOffset = row.valueOffset();
+    if (row.valueLength() <= RowCache.MAX_COPIED_ROW_BYTES) {
+      array = call.allocateValueBuffer(row.valueLength());
+      System.arraycopy(row.array(), valueOffset, array, 0, row.valueLength());
+      valueOffset = 0;
+    }
+    return new Result.Found(
+        array,
+        valueOffset,
+        row.valueLength(),
+        row.getVersion(),
+        readIndex,
+        Origins.toLeaseId(row.leaseId()),
+        row.deadlineMicros() == 0 ? 0 : row.getRemainingTtlMillis(state.getTtlTimeMicros(row)));
   }
 
   /** Also returns true if an uncommitted record has ended the row's lease. */
