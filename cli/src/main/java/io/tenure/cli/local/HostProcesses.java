@@ -134,6 +134,8 @@ record HostProcesses(ClusterFile file, ClusterFile.Host host, Path dataDirectory
     javaOptions.removeIf(option -> option.startsWith("-Xms") || option.startsWith("-Xmx"));
     javaOptions.add("-Xms" + (memory.heapBytes() >> 20) + "m");
     javaOptions.add("-Xmx" + (memory.heapBytes() >> 20) + "m");
+    // The heap has a fixed size, so an early collection returns no memory (journal/loop-tail.md).
+    javaOptions.addAll(List.of("-XX:-ZProactive", "-XX:ZCollectionIntervalMajor=600"));
     if (processCount > 1) {
       javaOptions.add(LocalCluster.formatCompilerOption(processCount));
     }
