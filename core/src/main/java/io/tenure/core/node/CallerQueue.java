@@ -45,8 +45,7 @@ final class CallerQueue {
   private static final Result COMMIT_REFUSAL =
       createRefusal("commit_queue", "the node's storage is behind with earlier writes");
   private static final Result ABANDONED_REFUSAL =
-      new Result.Failure(
-          ErrorCode.UNAVAILABLE, "a node's call timed out in the call queue");
+      new Result.Failure(ErrorCode.UNAVAILABLE, "a node's call timed out in the call queue");
 
   final CallQueues queues;
   final Caller caller;

@@ -54,9 +54,7 @@ public final class TenureCluster extends Cluster {
               "--data-dir=manager",
               "--http-listen=" + spec.formatAddress(HTTP_PORT_OFFSET + MANAGER_PORT_OFFSET + i),
               "--listen=" + spec.formatAddress(MANAGER_PORT_OFFSET + i)));
-      for (int nodeIndex = 0; nodeIndex < nodesPerServer; nodeIndex++) {
-        startNode(i, nodeIndex, managers);
-      }
+      startNodes(i, managers);
     }
     runJsonCommand(
         "init",
@@ -65,9 +63,10 @@ public final class TenureCluster extends Cluster {
         "--nodes=" + nodesPerServer * CpuSet.SERVER_COUNT);
   }
 
-  private void startNode(int serverIndex, int nodeIndex, String managers) throws IOException {
-    String name = getServerName(serverIndex) + "-" + nodeIndex;
-    int portOffset = nodeIndex * CpuSet.SERVER_COUNT + serverIndex;
+  /** A server's nodes share one process. */
+  private void startNodes(int serverIndex, String managers) throws IOException {
+    String name = getServerName(serverIndex);
+    int portOffset = serverIndex * nodesPerServer;
     List<String> arguments =
         new ArrayList<>(
             List.of(
@@ -79,10 +78,12 @@ public final class TenureCluster extends Cluster {
                 "--http-listen=" + spec.formatAddress(HTTP_PORT_OFFSET + portOffset),
                 "--listen=" + spec.formatAddress(portOffset),
                 managers));
+    if (nodesPerServer > 1) {
+      arguments.add("--nodes=" + nodesPerServer);
+    }
     nodeSettings.forEach(setting -> arguments.add("--set=" + setting));
     String javaOptions =
-        "-Xms%1$dm -Xmx%1$dm %2$s"
-            .formatted(SERVER_HEAP_MIB / nodesPerServer, String.join(" ", nodeJavaOptions));
+        "-Xms%1$dm -Xmx%1$dm %2$s".formatted(SERVER_HEAP_MIB, String.join(" ", nodeJavaOptions));
     processes.startProcess(name, serverIndex, Map.of("TENURE_JAVA_OPTS", javaOptions), arguments);
   }
 
