@@ -49,6 +49,8 @@ public final class MapWatcher {
   private final Set<Address> triedFallbacks = new HashSet<>();
   private @Nullable Link fallbackLink;
   private long fallbackChangeNanos;
+  private @Nullable Link standbyLink;
+  private long standbyChangeNanos;
   private boolean fallbackPolled;
   private boolean refreshScheduled;
   private @Nullable Link refreshLink;
@@ -127,6 +129,7 @@ public final class MapWatcher {
   public void watchAnyNode(long nowNanos) {
     Link link = links.findGatewayLink();
     if (link == null) {
+      watchStandby(nowNanos);
       link =
           fallbackLink == null
                   || (nowNanos - fallbackChangeNanos >= getFallbackNanos(fallbackLink)
@@ -146,11 +149,47 @@ public final class MapWatcher {
     }
   }
 
+  /**
+   * Leaves one long poll at the standby, which answers after its promotion. It needs no token,
+   * because the failure of a whole site spends them all.
+   */
+  private void watchStandby(long nowNanos) {
+    if (standbyLink == null
+        || (standbyLink.isSuspected()
+            && nowNanos - standbyChangeNanos >= DelayEstimator.MAX_TIMEOUT_NANOS)) {
+      List<Address> candidates = listStandbyCandidates();
+      if (candidates.isEmpty()) {
+        standbyLink = null;
+        return;
+      }
+      int index =
+          standbyLink == null
+              ? loop.getRandom().nextInt(candidates.size())
+              : candidates.indexOf(standbyLink.getAddress()) + 1;
+      standbyLink = links.getEndpointLink(candidates.get(index % candidates.size()));
+      standbyChangeNanos = nowNanos;
+    }
+    standbyLink.requestMap(routes.getVersion(), nowNanos);
+    if (standbyLink.isMapRequested()) {
+      polledLinks.add(standbyLink);
+    }
+  }
+
+  /** The map may be older than the standby, which is then among the endpoints that it lacks. */
+  private List<Address> listStandbyCandidates() {
+    if (!routes.getStandbyEndpoints().isEmpty() || !links.listHealthyLinks().isEmpty()) {
+      return routes.getStandbyEndpoints();
+    }
+    List<Address> nodeAddresses = routes.getAddresses();
+    return links.getEndpoints().stream()
+        .filter(address -> !nodeAddresses.contains(address))
+        .toList();
+  }
+
   /** Selects a random address, and none a second time until all have been tried. */
   private Link selectFallback(long nowNanos) {
     List<Address> candidates =
-        Stream.of(links.getEndpoints(), routes.getAddresses(), routes.getStandbyEndpoints())
-            .flatMap(List::stream)
+        Stream.concat(links.getEndpoints().stream(), routes.getAddresses().stream())
             .distinct()
             .collect(Collectors.toCollection(ArrayList::new));
     if (triedFallbacks.containsAll(candidates)) {
@@ -196,6 +235,7 @@ public final class MapWatcher {
   /** Forgets the links of the site that the client has left. */
   public void leaveSite() {
     fallbackLink = null;
+    standbyLink = null;
     refreshLink = null;
     polledLinks.clear();
     watchedLinks.clear();
