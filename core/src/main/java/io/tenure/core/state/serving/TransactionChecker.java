@@ -136,7 +136,10 @@ final class TransactionChecker {
         null);
   }
 
-  /** The operator can end this holdoff at any time, so the caller retries within a second. */
+  /**
+   * A retried call holds up its client's later writes (R22), so a holdoff that outlasts every call
+   * timeout ends the call. The operator can end a shorter one, so it is retried within a second.
+   */
   private Result createSiteHoldoffRefusal(SiteHoldoff holdoff) {
     long remainingMicros = holdoff.endMicros() - state.getTimeMicros();
     return new Result.Failure(
@@ -148,7 +151,12 @@ final class TransactionChecker {
                 .formatted(
                     state.committed.keyspace.partition(), Math.ceilDiv(remainingMicros, 1_000_000)),
         "",
-        (int) Math.min(1000, remainingMicros / 1000));
+        (int)
+            Math.min(
+                remainingMicros / 1000,
+                remainingMicros / 1000 > Limits.MAX_CALL_TIMEOUT_MILLIS
+                    ? Limits.MAX_LEASE_MILLIS
+                    : 1000));
   }
 
   /** The partition's holdoff covers the longest lease, and a longer period extends it. */
