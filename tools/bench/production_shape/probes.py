@@ -1,6 +1,7 @@
 """Optional probes of a trial's measured time: the kernel's counters, and async-profiler."""
 import collections
 import contextlib
+import os
 import platform
 import signal
 import subprocess
@@ -69,3 +70,13 @@ def profile_process(process_id: int, event: str, output_path: Path) -> Iterator[
     control_profiler(f"start,quiet,event={event},threads" + ("" if event == "alloc" else ",interval=1ms"))
     yield
     control_profiler(f"stop,quiet,collapsed,threads,file={output_path}" + (",total" if event == "alloc" else ""))
+
+
+def measure_heap_bytes(process_id: int) -> int:
+    """Counts the live objects, which pauses the process."""
+    jcmd = Path(f"/proc/{process_id}/exe").resolve().with_name("jcmd")
+    return int(subprocess.run([jcmd, str(process_id), "GC.class_histogram"], stdout=subprocess.PIPE, text=True, check=True).stdout.split()[-1])
+
+
+def read_cpu_seconds(process_id: int) -> float:
+    return sum(map(int, Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()[11:13])) / os.sysconf("SC_CLK_TCK")

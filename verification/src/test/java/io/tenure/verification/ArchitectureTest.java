@@ -57,7 +57,7 @@ class ArchitectureTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"runtime", "protocol", "core", "storage.log", "server.raft", "gateway.forward"})
+      strings = {"runtime", "protocol", "core", "storage.log", "server.raft", "gateway.forward", "gateway.relay"})
   void simulatedCodeUsesOnlyRuntimePorts(String packageName) {
     createDeterminismRule(packageName).check(CLASSES);
   }
@@ -98,7 +98,7 @@ class ArchitectureTest {
             "io.tenure.server..",
             "io.tenure.transport..",
             "io.tenure.http..",
-            "io.tenure.gateway.forward..")
+            "io.tenure.gateway.forward..", "io.tenure.gateway.relay..")
         .should()
         .callMethod(Runtime.class, "maxMemory")
         .check(CLASSES);

@@ -168,7 +168,11 @@ final class BacklogReader {
     job.wake();
   }
 
-  /** Notes new records of {@code feed}, which the readers that are behind in it must also pass. */
+  void removeStream(FeedStream stream) {
+turns.removeStream(stream);
+}
+
+/** Notes new records of {@code feed}, which the readers that are behind in it must also pass. */
   void noteGrowth(PartitionFeed feed, long byteCount) {
     turns.addGrowth(feed, byteCount);
   }
@@ -235,7 +239,7 @@ final class BacklogReader {
       chunk.frames.forEach(subscription.stream::addEncodedFrame);
       // The frames count as a read, which bounds the bytes that one iteration copies to sockets.
       reserveBytes(subscription.stream, chunk.byteCount);
-      encoder.awaitEncoded(() -> releaseBytes(subscription.stream, chunk.byteCount));
+      loop.execute(() -> releaseBytes(subscription.stream, chunk.byteCount));
     } else {
       BacklogFrames.Chunk newChunk =
           frames.addChunk(

@@ -1,5 +1,9 @@
 package io.tenure.core.feed;
 
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.Map;
+import java.util.HashMap;
 import io.tenure.core.NodeContext;
 import io.tenure.core.admission.DiskBucket;
 import io.tenure.runtime.EventLoop;
@@ -43,13 +47,20 @@ final class BacklogTurns {
   /** Backlog frames wait while the thread that writes the sockets is this far behind. */
   private static final long MAX_OFFLOAD_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-  private static final Comparator<FeedStream> OLDEST_FIRST =
-      Comparator.comparing(stream -> stream.backlog.first(), Subscription.OLDEST_FIRST);
+  /** A stream that waits, with the position of its first subscription. */
+private record Turn(long queuedMicros, int partition, long queuedIndex, int streamId) {
+  static final Comparator<Turn> OLDEST_FIRST =
+      Comparator.comparingLong(Turn::queuedMicros)
+          .thenComparingInt(Turn::partition)
+          .thenComparingLong(Turn::queuedIndex)
+          .thenComparingInt(Turn::streamId);
+}
 
-  private final EventLoop loop;
+private final EventLoop loop;
   private final DiskBucket bucket;
   private final Runnable onDue;
-  private final Set<FeedStream> streams = new LinkedHashSet<>();
+  private final NavigableMap<Turn, FeedStream> streamsByTurn = new TreeMap<>(Turn.OLDEST_FIRST);
+private final Map<FeedStream, Turn> turnsByStream = new HashMap<>();
 
   /** Also what takes tokens is subtracted, so the rate is the higher of the two, not their sum. */
   private long allowanceBytes;
@@ -64,14 +75,28 @@ final class BacklogTurns {
     this.onDue = onDue;
   }
 
-  void addStream(FeedStream stream) {
-    streams.add(stream);
+  /** Adds or moves a stream, which must have a backlog. */
+void addStream(FeedStream stream) {
+Subscription first = stream.backlog.first();
+Turn turn = new Turn(first.queuedMicros, first.feed.partition, first.queuedIndex, stream.id);
+Turn earlierTurn = turnsByStream.put(stream, turn);
+if (earlierTurn != null) {
+  streamsByTurn.remove(earlierTurn);
+}
+streamsByTurn.put(turn, stream);
+}
+
+/** Forgets a stream before its id is reused. */
+void removeStream(FeedStream stream) {
+Turn turn = turnsByStream.remove(stream);
+if (turn != null) {
+  streamsByTurn.remove(turn);
+}
   }
 
   /** Returns null if no stream waits, or its turn is not due yet. */
   @Nullable FeedStream takeStream() {
-    streams.removeIf(stream -> stream.backlog.isEmpty());
-    if (streams.isEmpty()) {
+    if (streamsByTurn.isEmpty()) {
       return null;
     }
     long delayNanos =
@@ -87,27 +112,19 @@ final class BacklogTurns {
     FeedStream next =
         ++turnCount % NEAREST_TURN_INTERVAL == 0
             ? selectAmongNearest()
-            : Collections.min(streams, OLDEST_FIRST);
-    streams.remove(next);
+            : streamsByTurn.firstEntry().getValue(); removeStream(next);
     return next;
   }
 
   /** The single nearest reader would leave the others behind, and then read the log alone. */
   private FeedStream selectAmongNearest() {
-    FeedStream selected = Collections.max(streams, OLDEST_FIRST);
-    long newestMicros = selected.backlog.first().queuedMicros;
-    long lagMicros = Math.max(0, TimeUnit.NANOSECONDS.toMicros(loop.getNanos()) - newestMicros);
-    long oldestMicros = newestMicros - (NEAREST_LAG_FACTOR - 1) * lagMicros;
-    for (FeedStream stream : streams) {
-      if (stream.backlog.first().queuedMicros >= oldestMicros
-          && OLDEST_FIRST.compare(stream, selected) < 0) {
-        selected = stream;
-      }
-    }
-    return selected;
-  }
+    long newestMicros = streamsByTurn.lastKey().queuedMicros;
+long lagMicros = Math.max(0, TimeUnit.NANOSECONDS.toMicros(loop.getNanos()) - newestMicros);
+long oldestMicros = newestMicros - (NEAREST_LAG_FACTOR - 1) * lagMicros;
+return streamsByTurn.ceilingEntry(new Turn(oldestMicros, -1, 0, 0)).getValue();
+}
 
-  private void scheduleTimer(long delayNanos) {
+private void scheduleTimer(long delayNanos) {
     if (!timerPending) {
       timerPending = true;
       loop.schedule(
@@ -126,7 +143,7 @@ final class BacklogTurns {
             - (feed.liveCount > 0 ? READ_WEIGHT + SEND_WEIGHT * feed.liveCount : 0);
     allowanceBytes =
         Math.min(MAX_ALLOWANCE_BYTES, allowanceBytes + (long) (weight * (double) byteCount));
-    if (!streams.isEmpty()) {
+    if (!streamsByTurn.isEmpty()) {
       onDue.run();
     }
   }

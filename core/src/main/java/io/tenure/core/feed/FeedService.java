@@ -78,7 +78,10 @@ public final class FeedService implements Acceptor.Service, CommittedLogs.Listen
   private static final double THROTTLE_STEP = 0.02;
   private static final double MAX_THROTTLE = 0.85;
 
-  private static final int TICKS_PER_REPLICA_CHECK = 4;
+  /** A stream that is behind in many partitions has its backlog counted less often. */
+private static final int COUNTED_SUBSCRIPTIONS_PER_TICK = 32;
+
+private static final int TICKS_PER_REPLICA_CHECK = 4;
   private static final int TICKS_PER_SECOND = 40;
 
   private final NodeContext context;
@@ -88,6 +91,7 @@ public final class FeedService implements Acceptor.Service, CommittedLogs.Listen
   private final RecordCache cache;
   private final BacklogFrames backlogFrames;
   private final ReaderBalancer balancer;
+private final HandOffs handOffs;
   private final LoopScheduler.Job sendJob;
   private final StreamSteps steps;
   private final SequencedSet<FeedStream> sendingStreams = new LinkedHashSet<>();
@@ -124,7 +128,8 @@ public final class FeedService implements Acceptor.Service, CommittedLogs.Listen
         new BacklogReader(
             context, logs, store, subscriptions, cache, backlogFrames, this::makeLive);
     publisher = new LivePublisher(context, logs, cacheBytes, backlog, cache, streamsById);
-    balancer = new ReaderBalancer(context, logs, subscriptions);
+    handOffs = new HandOffs(subscriptions);
+balancer = new ReaderBalancer(context, logs, subscriptions);
   }
 
   public int getStreamCount() {
@@ -185,7 +190,8 @@ public final class FeedService implements Acceptor.Service, CommittedLogs.Listen
     tickCount++;
     updateThrottle();
     List.copyOf(streamsById.values()).forEach(this::checkStream);
-    if (isBatchDue()) {
+    handOffs.answerRequests();
+if (isBatchDue()) {
       batchTick = tickCount;
       publisher.publishRecords(this::scheduleSends);
     }
@@ -215,7 +221,10 @@ public final class FeedService implements Acceptor.Service, CommittedLogs.Listen
     stream.sendHeartbeatIfIdle();
     long phase = tickCount + stream.id;
     if (!stream.backlog.isEmpty() && phase % MAX_BATCH_TICKS == 0) {
+if (tickCount - stream.countTick >= stream.backlog.size() / COUNTED_SUBSCRIPTIONS_PER_TICK) {
+      stream.countTick = tickCount;
       stream.countBacklog(logs);
+}
       backlog.scheduleReads(stream);
     }
     int progressTicks =
@@ -280,7 +289,7 @@ public final class FeedService implements Acceptor.Service, CommittedLogs.Listen
 
   private boolean unsubscribeNext(FeedStream stream, Iterator<Subscription> remaining) {
     if (!remaining.hasNext()) {
-      streamsById.remove(stream.id);
+      streamsById.remove(stream.id); backlog.removeStream(stream);
       usedStreamIds.clear(stream.id);
       stream.releaseMemory();
       return false;
@@ -335,7 +344,8 @@ public final class FeedService implements Acceptor.Service, CommittedLogs.Listen
       switch (type) {
         case FrameTypes.FEED_OPEN -> openStream(FeedOpen.decode(body));
         case FrameTypes.FEED_CONFIRM -> handleConfirm(FeedConfirm.decode(body));
-        case FrameTypes.FEED_SUBSCRIBE -> queueSubscription(FeedSubscribe.decode(body));
+        case FrameTypes.FEED_HAND_OFF_REQUEST -> handOffs.addRequest(stream);
+case FrameTypes.FEED_SUBSCRIBE -> queueSubscription(FeedSubscribe.decode(body));
         default ->
             throw new MalformedDataException(
                 "unexpected frame type %d on a feed stream".formatted(type));

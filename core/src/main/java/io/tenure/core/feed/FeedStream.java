@@ -52,6 +52,7 @@ final class FeedStream {
   long backlogRecordCount;
 
   long progressTick;
+long countTick;
 
   private final NodeContext context;
   private final MemoryAccount memory;
@@ -111,7 +112,12 @@ final class FeedStream {
     return !closing && connection.isWritable();
   }
 
-  void addNotice(FeedNotice notice) {
+  /** Returns whether everything that the reader lacks has been passed to the socket. */
+boolean isDrained() {
+  return queue.isEmpty() && backlog.isEmpty() && pendingReadBytes == 0 && connection.isWritable();
+}
+
+void addNotice(Message notice) {
     OutputFrame frame = new OutputFrame(false);
     frame.message = notice;
     queuedNoticeCount++;

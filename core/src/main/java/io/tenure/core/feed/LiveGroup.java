@@ -20,6 +20,9 @@ final class LiveGroup {
    */
   long sentIndex;
 
+/** The primary epoch at {@link #sentIndex}. */
+long sentEpoch;
+
   LiveGroup(FeedFilter filter) {
     this.filter = filter;
   }

@@ -227,7 +227,7 @@ final class LivePublisher {
   }
 
   private void addRun(LiveGroup group, FrameEncoder.RecordRun run) {
-    group.sentIndex = run.records().getLast().getIndex();
+    group.sentIndex = run.records().getLast().getIndex(); group.sentEpoch = run.records().getLast().getPrimaryEpoch();
     addRun(run, new Recipients(group.filter, group.streamIds));
   }
 

@@ -29,7 +29,7 @@ final class PartitionFeed {
    */
   final Set<LiveGroup> joinedGroups = new LinkedHashSet<>(0);
 
-  /** The primary epoch at the published index, once a batch has been published. */
+  /** The primary epoch at the published index. */
   long publishedEpoch;
 
   final List<LogRecord> unpublishedRecords = new ArrayList<>();
@@ -50,7 +50,7 @@ final class PartitionFeed {
    */
   private OptionalLong clockOffsetMicros = OptionalLong.empty();
 
-  PartitionFeed(int partition) {
+  PartitionFeed(int partition, long appliedEpoch) { publishedEpoch = appliedEpoch;
     this.partition = partition;
   }
 
@@ -85,7 +85,7 @@ final class PartitionFeed {
       group = prefixGroups.getOrCreateValue(filter, LiveGroup::new);
       joinedGroups.add(group);
     }
-    group.sentIndex = publishedIndex;
+    group.sentIndex = publishedIndex; group.sentEpoch = publishedEpoch;
     group.streamIds.set(subscription.stream.id);
     subscription.group = group;
     liveCount++;

@@ -86,7 +86,7 @@ final class Subscriptions {
     }
     PartitionFeed feed = feedsByPartition[partition];
     if (feed == null) {
-      feed = new PartitionFeed(partition);
+      feed = new PartitionFeed(partition, logs.getAppliedEpoch(partition));
       feedsByPartition[partition] = feed;
       feeds.add(feed);
     }

@@ -1,5 +1,6 @@
 package io.tenure.gateway.forward;
 
+import io.tenure.gateway.relay.FeedRelay;
 import io.tenure.core.NodeContext;
 import io.tenure.core.admission.MemoryAccount;
 import io.tenure.core.admission.MemoryBudget;
@@ -45,7 +46,8 @@ public final class Forwarder {
   private final MemoryBudget memory;
   private final boolean insideNode;
   private final SharedWatches watches = new SharedWatches(this);
-  private final RawFrame rawFrame = new RawFrame();
+  private final FeedRelay relay;
+private final RawFrame rawFrame = new RawFrame();
   private final Set<CallerConnection> callers = new LinkedHashSet<>();
   private final Set<WorkerSession> chargedSessions = new LinkedHashSet<>();
   private int clientCount;
@@ -62,7 +64,7 @@ public final class Forwarder {
       int nodeConnectionCount,
       int channelCount,
       int credentialCount,
-      int sharedWatchCount,
+      int sharedWatchCount, int sharedFeedCount,
       long queuedBytes) {}
 
   Forwarder(
@@ -79,6 +81,7 @@ public final class Forwarder {
     this.credentials = new CredentialTable(loop, nodes);
     this.memory = memory;
     this.insideNode = insideNode;
+this.relay = new FeedRelay( memory.getOwnCaller().buffers(), () -> nodes.getCounters().increment(GatewayCounters.Event.RELAYED_FEED_FRAMES));
   }
 
   /** Makes a node forward for its clients, from its registration on. Call it on the node's loop. */
@@ -158,7 +161,7 @@ public final class Forwarder {
         (int) nodes.streamConnections().filter(node -> node.findClock() != null).count(),
         nodes.streamConnections().mapToInt(NodeConnection::getChannelCount).sum(),
         credentials.getSize(),
-        watches.getSize(),
+        watches.getSize(), relay.countSharedStreams(),
         memory.getBuffers().getUsedBytes());
   }
 
@@ -186,7 +189,9 @@ public final class Forwarder {
     return watches;
   }
 
-  CredentialTable getCredentials() {
+  FeedRelay getRelay() { return relay; }
+
+CredentialTable getCredentials() {
     return credentials;
   }
 
@@ -253,7 +258,7 @@ public final class Forwarder {
 
     List.copyOf(chargedSessions).forEach(WorkerSession::updateCharge);
     maps.answerRequests();
-    routeWatches.handleTick();
+    routeWatches.handleTick(); relay.handleTick();
     if (clientCount > 0 && !insideNode) {
       clocks.refreshIfDue();
     }

@@ -10,7 +10,8 @@ public final class GatewayCounters {
   public enum Event {
     REQUESTS,
     OVERLOAD_REFUSALS,
-    NODE_CONNECTION_FAILURES
+    NODE_CONNECTION_FAILURES,
+RELAYED_FEED_FRAMES
   }
 
   private final long[] counts = new long[Event.values().length];

@@ -1,5 +1,14 @@
 package io.tenure.gateway.forward;
 
+import io.tenure.gateway.relay.FeedRelay;
+import io.tenure.gateway.relay.FeedMember;
+import io.tenure.gateway.relay.ReaderStream;
+import io.tenure.protocol.feed.FeedOpen;
+import io.tenure.protocol.feed.FeedNotice;
+import io.tenure.protocol.feed.FeedHandOff;
+import io.tenure.runtime.Address;
+import io.tenure.runtime.Message;
+import io.tenure.runtime.MalformedDataException;
 import io.tenure.core.admission.MemoryAccount;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.FrameTypes;
@@ -18,9 +27,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A feed reader's connection, joined to a node connection of its own. Each side is read only while
- * the other is writable, so TCP's flow control reaches from the reader to the node.
+ * the other is writable, so TCP's flow control reaches from the reader to the node. While it
+ * is caught up, the {@link FeedRelay} may send it the changes instead.
  */
-final class SplicedStream extends CallerConnection {
+final class SplicedStream extends CallerConnection implements ReaderStream {
   /** A reader sends only short requests. */
   private static final int MAX_REQUEST_BYTES = 64 << 10;
 
@@ -29,13 +39,17 @@ final class SplicedStream extends CallerConnection {
   private final Hello hello;
   private final RawFrame frame = new RawFrame();
   private final MemoryAccount memory;
-  private @Nullable Connection nodeConnection;
+  private final MemoryAccount relayMemory;
+private @Nullable Address nodeAddress;
+private @Nullable Connection nodeConnection;
+private @Nullable FeedMember member;
 
   SplicedStream(Forwarder forwarder, Connection connection, Hello hello) {
     super(forwarder, connection);
     this.hello = hello;
     this.memory = forwarder.createAccount(Principal.getPeer(connection));
-    connection.setMaxInboundFrameBytes(MAX_REQUEST_BYTES);
+    this.relayMemory = forwarder.createAccount(Principal.getPeer(connection));
+connection.setMaxInboundFrameBytes(MAX_REQUEST_BYTES);
   }
 
   @Override
@@ -45,8 +59,8 @@ final class SplicedStream extends CallerConnection {
       refuse(ErrorCode.UNAVAILABLE, Forwarder.describeUnknownNode(hello.targetNodeId()));
       return;
     }
-    nodeConnection =
-        forwarder.getNodes().openSplice(node.address(), getCredential(), new NodeHandler());
+    nodeAddress = node.address();
+nodeConnection = forwarder.getNodes().openSplice(node.address(), getCredential(), new NodeHandler());
     nodeConnection.limitPartialFrames();
     nodeConnection.send(
         new Hello(
@@ -60,8 +74,43 @@ final class SplicedStream extends CallerConnection {
 
   @Override
   void handleFrame(int type, ByteReader body) {
-    copyFrame(connection, Objects.requireNonNull(nodeConnection), type, body);
-  }
+    if (type == FrameTypes.FEED_HAND_OFF_REQUEST) {
+  throw new MalformedDataException("frame type %d is only for gateways".formatted(type));
+}
+if (type == FrameTypes.FEED_OPEN && member == null) {
+  member = forwarder.getRelay().addReader(this, relayMemory, hello.targetNodeId(), FeedOpen.decode(copyReader(body)));
+}
+copyFrame(connection, Objects.requireNonNull(nodeConnection), type, body);
+}
+
+private static ByteReader copyReader(ByteReader body) {
+  return new ByteReader(body.getArray(), body.getOffset(), body.getRemaining());
+}
+
+@Override
+public boolean canTakeFrame(int frameBytes) {
+  return connection.isOpen() && connection.isWritable() && hasMemory(frameBytes);
+}
+
+@Override
+public void sendToReader(Message message) {
+  connection.send(message);
+  updateCharge();
+}
+
+@Override
+public void sendToNode(Message message) {
+  Objects.requireNonNull(nodeConnection).send(message);
+}
+
+@Override
+public Connection openNodeConnection(ConnectionHandler handler) {
+  NodeConnections nodes = forwarder.getNodes();
+  Connection opened = nodes.openSplice(Objects.requireNonNull(nodeAddress), getCredential(), handler);
+  opened.limitPartialFrames();
+  opened.send(nodes.createHello(Role.FEED).withTargetNodeId(hello.targetNodeId()));
+  return opened;
+}
 
   @Override
   public void onWritable() {
@@ -73,7 +122,8 @@ final class SplicedStream extends CallerConnection {
 
   @Override
   void handleEnd() {
-    memory.release(memory.getUsedBytes());
+    if (member != null) { member.close(); }
+memory.release(memory.getUsedBytes());
     if (nodeConnection != null) {
       nodeConnection.close();
     }
@@ -108,7 +158,10 @@ final class SplicedStream extends CallerConnection {
         return;
       }
       accepted = true;
-      updateCharge();
+updateCharge();
+if (member != null && passToMember(member, type, body)) {
+  return;
+}
       if (type == DISCARDED_FRAME || !hasMemory(body.getRemaining())) {
         forwarder.getCounters().increment(GatewayCounters.Event.OVERLOAD_REFUSALS);
         refuse(
@@ -118,8 +171,22 @@ final class SplicedStream extends CallerConnection {
         return;
       }
       copyFrame(Objects.requireNonNull(nodeConnection), connection, type, body);
-      updateCharge();
-    }
+updateCharge();
+if (member != null && !connection.isWritable()) {
+  member.returnAllToNode(); // The node's revocation of the reader would not be read.
+}
+}
+
+/** Returns whether the frame is for the relay alone. */
+private static boolean passToMember(FeedMember recipient, int type, ByteReader body) {
+  recipient.recordNodeFrame();
+  if (type == FrameTypes.FEED_NOTICE) {
+    recipient.recordNotice(FeedNotice.decode(copyReader(body)));
+  } else if (type == FrameTypes.FEED_HAND_OFF) {
+    recipient.acceptHandOff(FeedHandOff.decode(body));
+  }
+  return type == FrameTypes.FEED_HAND_OFF;
+}
 
     @Override
     public void onWritable() {

@@ -54,6 +54,7 @@ public final class GatewayMonitor extends ProcessMonitor {
     metrics.addGauge("gateway_channels", snapshot.usage.channelCount());
     metrics.addGauge("gateway_credentials", snapshot.usage.credentialCount());
     metrics.addGauge("gateway_shared_watches", snapshot.usage.sharedWatchCount());
+    metrics.addGauge("gateway_shared_feeds", snapshot.usage.sharedFeedCount());
     metrics.addGauge("gateway_queued_bytes", snapshot.usage.queuedBytes());
     snapshot.counts.forEach(
         (event, count) -> metrics.addCounter("gateway_" + Json.formatConstant(event), count));

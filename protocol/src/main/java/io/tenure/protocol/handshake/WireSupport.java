@@ -23,11 +23,14 @@ public record WireSupport(int minVersion, int maxVersion, long features) {
   /** The feature of channels without a handshake, and of a gateway's samples of node clocks. */
   public static final long CHANNEL_START = 1L << 7;
 
-  public static final WireSupport CURRENT =
+  /** The feature of a node that hands caught-up feed subscriptions to a gateway. */
+public static final long FEED_HAND_OFF = 1L << 12;
+
+public static final WireSupport CURRENT =
       new WireSupport(
           2,
           2,
-          THREAD_HEARTBEATS | COMMIT_NOTICES | SHARED_CONNECTION | GRANT_QUERIES | CHANNEL_START);
+          THREAD_HEARTBEATS | COMMIT_NOTICES | SHARED_CONNECTION | GRANT_QUERIES | CHANNEL_START | FEED_HAND_OFF);
 
   /** Returns the highest version and the features that both ends support, or null. */
   public @Nullable WireSupport negotiateWith(WireSupport peer) {

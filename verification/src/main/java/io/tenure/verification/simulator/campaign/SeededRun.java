@@ -1,5 +1,6 @@
 package io.tenure.verification.simulator.campaign;
 
+import io.tenure.protocol.FrameTypes;
 import io.tenure.core.Counters;
 import io.tenure.core.NodeSettings;
 import io.tenure.history.History;
@@ -154,8 +155,13 @@ public final class SeededRun {
     cluster
         .getFrameRules()
         .addListener(new TrafficIsBounded(cluster, MAX_FRAMES_PER_SECOND)::countFrame);
-    cluster.start();
-    Workload workload = new Workload(cluster, plan.workload());
+    cluster.getFrameRules().addListener(frame -> {
+  if (frame.type() == FrameTypes.FEED_HAND_OFF) {
+    cluster.getCoverage().increment("gateway.feed_hand_offs");
+  }
+});
+cluster.start();
+Workload workload = new Workload(cluster, plan.workload());
     workload.start();
     FaultInjector faults = new FaultInjector(cluster, workload, plan.faults());
     if (plan.degradedPhase().isPositive()) {

@@ -18,7 +18,7 @@ final class WorkloadClient {
   private final WorkloadContext context;
   private final List<Actor> writers = new ArrayList<>();
   private SimulatedClient host;
-  private @Nullable FeedActor feedActor;
+  private final List<FeedActor> feedActors = new ArrayList<>();
   private @Nullable FeedActor watchActor;
   private @Nullable MirrorActor mirrorActor;
   private boolean terminated;
@@ -40,14 +40,14 @@ final class WorkloadClient {
   }
 
   boolean isCaughtUp() {
-    return feedActor != null
-        && feedActor.host.isAlive()
-        && feedActor.isCaughtUp()
+    return !feedActors.isEmpty()
+        && feedActors.getFirst().host.isAlive()
+        && feedActors.stream().allMatch(FeedActor::isCaughtUp)
         && Objects.requireNonNull(watchActor).isCaughtUp();
   }
 
-  void recordCaughtUp() {
-    Objects.requireNonNull(feedActor).recordCaughtUp();
+void recordCaughtUp() {
+    feedActors.forEach(FeedActor::recordCaughtUp);
   }
 
   /** Closes the client in the middle of its work. The process ends once that has completed. */
@@ -56,7 +56,7 @@ final class WorkloadClient {
     context.cluster.addTraceLine("%s closes its client", closing);
     context.cluster.getCoverage().increment("client.closes");
     writers.forEach(Actor::closeActor);
-    Objects.requireNonNull(feedActor).closeActor();
+    feedActors.forEach(FeedActor::closeActor);
     Objects.requireNonNull(watchActor).closeActor();
     // The process outlives its client, so that its holders can still believe.
     var _ =
@@ -130,7 +130,19 @@ final class WorkloadClient {
     return started;
   }
 
-  private void startActors() {
+  /** With gateways there are several, so that some share a filter and thereby a stream. */
+private void startFeedActors() {
+  List<FeedActor> earlierActors = List.copyOf(feedActors);
+  feedActors.clear();
+  int actorCount = context.cluster.getGateways().isEmpty() ? 1 : 2;
+  for (int index = 0; index < actorCount; index++) {
+    feedActors.add(new FeedActor(context, host, /* watcher= */ false,
+        earlierActors.isEmpty() ? null : earlierActors.get(index).getSavedProgress()));
+  }
+  feedActors.forEach(FeedActor::scheduleStep);
+}
+
+private void startActors() {
     writers.add(new KeyActor(context, host));
     writers.add(new JobActor(context, host));
     writers.add(
@@ -178,14 +190,9 @@ final class WorkloadClient {
               });
     }
     writers.forEach(Actor::scheduleStep);
-    feedActor =
-        new FeedActor(
-            context,
-            host,
-            /* watcher= */ false,
-            feedActor == null ? null : feedActor.getSavedProgress());
-    feedActor.scheduleStep();
-    watchActor =
+    startFeedActors();
+
+watchActor =
         new FeedActor(
             context,
             host,
