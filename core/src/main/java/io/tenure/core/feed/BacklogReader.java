@@ -42,6 +42,7 @@ final class BacklogReader {
   private final Subscriptions subscriptions;
   private final RecordCache cache;
   private final BacklogFrames frames;
+private final SharedReads reads;
   private final FrameEncoder encoder;
   private final LoopScheduler.Job job;
   private final BacklogTurns turns;
@@ -69,8 +70,7 @@ final class BacklogReader {
       LogStore store,
       Subscriptions subscriptions,
       RecordCache cache,
-      BacklogFrames frames,
-      Consumer<Subscription> onCaughtUp) {
+      BacklogFrames frames, long sharedReadBytes, Consumer<Subscription> onCaughtUp) {
     this.onCaughtUp = onCaughtUp;
     this.job =
         context.admission().scheduler().createJob(WorkClass.BACKGROUND, this::serveNextStream);
@@ -82,6 +82,7 @@ final class BacklogReader {
     this.subscriptions = subscriptions;
     this.cache = cache;
     this.frames = frames;
+this.reads = new SharedReads(loop, store, sharedReadBytes, this::countStoreRead);
     this.encoder = new FrameEncoder(context, "feed-backlog", /* shared= */ false);
   }
 
@@ -168,7 +169,9 @@ final class BacklogReader {
     job.wake();
   }
 
-  void removeStream(FeedStream stream) {
+  void evictReads() { reads.evictReads(); }
+
+void removeStream(FeedStream stream) {
 turns.removeStream(stream);
 }
 
@@ -278,10 +281,7 @@ turns.removeStream(stream);
     }
     feed.pendingReadCount++;
     reserveBytes(subscription.stream, readBytes);
-    counters.increment(Counters.Event.FEED_BACKLOG_READS);
-    store.read(
-        feed.partition,
-        subscription.queuedIndex + 1,
+    reads.readRecords(feed, subscription.queuedIndex,
         lastIndex,
         readBytes,
         stored -> {
@@ -327,19 +327,28 @@ turns.removeStream(stream);
     scheduleReads(stream);
   }
 
-  private List<OutputFrame> sendRecords(Subscription subscription, List<LogRecord> stored) {
+  private void countStoreRead(List<LogRecord> stored) {
+counters.increment(Counters.Event.FEED_BACKLOG_READS);
+if (stored.isEmpty()) {
+  return;
+}
+int storedBytes = stored.stream().mapToInt(LogRecord::getSize).sum();
+turns.chargeRead(storedBytes);
+recentReadBytes += storedBytes - recentReadBytes / 16;
+recentReadRecordCount += stored.size() - recentReadRecordCount / 16;
+expectedRecordBytes =
+        Math.max(storedBytes / stored.size(), expectedRecordBytes - expectedRecordBytes / 8);
+}
+
+private List<OutputFrame> sendRecords(Subscription subscription, List<LogRecord> stored) {
     PartitionFeed feed = subscription.feed;
     if (stored.isEmpty()) {
       subscriptions.endForMissingHistory(subscription);
       return List.of();
     }
-    int storedBytes = stored.stream().mapToInt(LogRecord::getSize).sum();
-    turns.chargeRead(storedBytes);
-    recentReadBytes += storedBytes - recentReadBytes / 16;
-    recentReadRecordCount += stored.size() - recentReadRecordCount / 16;
-    expectedRecordBytes =
-        Math.max(storedBytes / stored.size(), expectedRecordBytes - expectedRecordBytes / 8);
-    List<LogRecord> records = new ArrayList<>(stored);
+    turns.chargeScan(stored.stream().mapToLong(LogRecord::getSize).sum());
+
+List<LogRecord> records = new ArrayList<>(stored);
     subscription.advanceTo(
         stored.getLast().getIndex(), feed.toLoopMicros(stored.getLast(), logs, loop));
 

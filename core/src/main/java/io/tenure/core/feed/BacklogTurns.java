@@ -35,6 +35,9 @@ final class BacklogTurns {
   private static final double READ_WEIGHT = 0.5;
   private static final double SEND_WEIGHT = 0.125;
 
+/** The part of {@link #READ_WEIGHT} that each filter takes again if it shares the read. */
+private static final double SCAN_WEIGHT = 0.0625;
+
   /**
    * Without tokens, the feed may cost this multiple of what it would cost if all readers were
    * caught up. So readers always gain, and a busy node keeps time for its other work.
@@ -148,8 +151,9 @@ private void scheduleTimer(long delayNanos) {
     }
   }
 
-  void chargeRead(long byteCount) {
-    chargeBytes((long) (READ_WEIGHT * (double) byteCount));
+  void chargeScan(long byteCount) { chargeBytes((long) (SCAN_WEIGHT * (double) byteCount)); }
+
+void chargeRead(long byteCount) { chargeBytes((long) ((READ_WEIGHT - SCAN_WEIGHT) * (double) byteCount));
   }
 
   void chargeSend(long plainBytes) {

@@ -62,8 +62,7 @@ public final class FeedService implements Acceptor.Service, CommittedLogs.Listen
   private static final int MAX_PROGRESS_RANGES_PER_TICK = 512;
 
   /**
-   * The shared frames, and each of the two caches, take at most this part of the callers' buffer
-   * memory.
+   * The live frames, the backlog frames, and the two caches of records together, each take at most this part of the callers' buffer memory.
    */
   private static final int CACHE_DIVISOR = 8;
 
@@ -126,7 +125,7 @@ private final HandOffs handOffs;
     backlogFrames = new BacklogFrames(context.loop(), cacheBytes);
     backlog =
         new BacklogReader(
-            context, logs, store, subscriptions, cache, backlogFrames, this::makeLive);
+            context, logs, store, subscriptions, cache, backlogFrames, cacheBytes / 2, this::makeLive);
     publisher = new LivePublisher(context, logs, cacheBytes, backlog, cache, streamsById);
     handOffs = new HandOffs(subscriptions);
 balancer = new ReaderBalancer(context, logs, subscriptions);
@@ -192,11 +191,11 @@ balancer = new ReaderBalancer(context, logs, subscriptions);
     List.copyOf(streamsById.values()).forEach(this::checkStream);
     handOffs.answerRequests();
 if (isBatchDue()) {
-      batchTick = tickCount;
+      batchTick = publisher.getUnpublishedBytes() > 0 ? tickCount : batchTick;
       publisher.publishRecords(this::scheduleSends);
     }
     publisher.joinFromCache(this::scheduleSends);
-    cache.evictRecords();
+    cache.evictRecords(); backlog.evictReads();
     backlogFrames.evictChunks(/* hasReaders= */ !streamsById.isEmpty());
     if (tickCount % TICKS_PER_REPLICA_CHECK == 0) {
       subscriptions.redirectFromStaleReplicas(steps);
@@ -211,15 +210,15 @@ if (isBatchDue()) {
     if (stream.closing) {
       return;
     }
-    stream.updateCharge();
-    if (stream.isStalledOverShare()) {
+    long phase = tickCount + stream.id;
+if (phase % MAX_BATCH_TICKS == 0 || !stream.hasMemory()) { stream.updateCharge(); }
+if (stream.isStalledOverShare()) {
       stream.refuseForMemory();
       removeStream(stream);
       return;
     }
     publisher.enforceWindow(stream);
     stream.sendHeartbeatIfIdle();
-    long phase = tickCount + stream.id;
     if (!stream.backlog.isEmpty() && phase % MAX_BATCH_TICKS == 0) {
 if (tickCount - stream.countTick >= stream.backlog.size() / COUNTED_SUBSCRIPTIONS_PER_TICK) {
       stream.countTick = tickCount;
@@ -233,14 +232,14 @@ if (tickCount - stream.countTick >= stream.backlog.size() / COUNTED_SUBSCRIPTION
         && tickCount - stream.progressTick >= progressTicks
         && phase % MIN_PROGRESS_TICKS == 0) {
       stream.progressTick = tickCount;
-      publisher.sendProgress(stream);
+      publisher.requestProgress(stream);
     }
   }
 
   /** The first record after an idle time does not wait. */
   private boolean isBatchDue() {
     int batchTicks = Math.min(MAX_BATCH_TICKS, Math.ceilDiv(streamsById.size(), STREAMS_PER_TICK));
-    return publisher.hasUnpublishedRecords()
+    return publisher.hasUnpublishedOutput()
         && (tickCount - batchTick >= batchTicks
             || publisher.getUnpublishedBytes() >= FULL_BATCH_BYTES);
   }

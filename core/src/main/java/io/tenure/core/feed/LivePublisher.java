@@ -1,5 +1,7 @@
 package io.tenure.core.feed;
 
+import java.util.Set;
+import java.util.LinkedHashSet;
 import io.tenure.core.Counters;
 import io.tenure.core.NodeContext;
 import io.tenure.protocol.feed.FeedFilter;
@@ -21,7 +23,10 @@ final class LivePublisher {
   /** Bounds how long cached records delay new commits in the encoder. */
   private static final long MAX_UNENCODED_CACHED_BYTES = 4L << 20;
 
-  private record Recipients(FeedFilter filter, BitSet streamIds) {}
+  /** A filter with a prefix mostly skips records, which counts as this part of their size. */
+private static final int SCAN_DIVISOR = 4;
+
+private record Recipients(FeedFilter filter, BitSet streamIds) {}
 
   private record JoinPoint(int partition, long afterIndex, FeedFilter filter) {}
 
@@ -41,7 +46,8 @@ final class LivePublisher {
   private final RecordCache cache;
   private final Map<Integer, FeedStream> streamsById;
   private final List<PartitionFeed> changedFeeds = new ArrayList<>();
-  private final Map<Recipients, List<FrameEncoder.RecordRun>> runsByRecipients =
+  private final Set<FeedStream> progressStreams = new LinkedHashSet<>();
+private final Map<Recipients, List<FrameEncoder.RecordRun>> runsByRecipients =
       new LinkedHashMap<>();
   private long unpublishedBytes;
   private long unencodedBytes;
@@ -63,8 +69,7 @@ final class LivePublisher {
     this.streamsById = streamsById;
   }
 
-  boolean hasUnpublishedRecords() {
-    return !changedFeeds.isEmpty();
+  boolean hasUnpublishedOutput() { return !changedFeeds.isEmpty() || !progressStreams.isEmpty();
   }
 
   long getUnpublishedBytes() {
@@ -111,6 +116,8 @@ final class LivePublisher {
       }
     }
     changedFeeds.clear();
+progressStreams.forEach(this::addProgress);
+progressStreams.clear();
     long batchBytes = unpublishedBytes;
     unpublishedBytes = 0;
     unencodedBytes += batchBytes;
@@ -151,18 +158,19 @@ final class LivePublisher {
   }
 
   /**
-   * Moves the cursor of {@code stream} past the published records that its prefix did not match.
+   * Moves the cursor of {@code stream} past the published records that its prefix did not match, with the next batch.
    */
-  void sendProgress(FeedStream stream) {
+  void requestProgress(FeedStream stream) {
+  progressStreams.add(stream);
+  }
+
+  private void addProgress(FeedStream stream) {
     for (Subscription subscription : stream.subscriptionsByPartition.values()) {
       if (subscription.group != null) {
         addProgress(subscription.feed, subscription.group);
-      }
-    }
-    sendRuns();
-  }
+      } } }
 
-  private void addProgress(PartitionFeed feed, LiveGroup group) {
+private void addProgress(PartitionFeed feed, LiveGroup group) {
     long publishedIndex = feed.getPublishedIndex(logs);
     if (group.sentIndex < publishedIndex) {
       addRun(
@@ -214,7 +222,7 @@ final class LivePublisher {
         return false;
       }
       List<LogRecord> records = cache.copyRecordsAfter(subscription.feed, point.afterIndex);
-      records.forEach(record -> unencodedCachedBytes += record.getSize());
+      unencodedCachedBytes += records.stream().mapToLong(LogRecord::getSize).sum() / (point.filter.selectsNames() ? SCAN_DIVISOR : 1);
       group =
           new JoinGroup(
               new FrameEncoder.RecordRun(point.partition, records),

@@ -71,7 +71,11 @@ final class PartitionFeed {
     return record.getTimeMicros() + clockOffsetMicros.getAsLong();
   }
 
-  @Nullable LiveGroup findGroup(FeedFilter filter) {
+  boolean hasSeveralFilters() {
+  return subscriptions.stream().map(subscription -> subscription.stream.getFilter()).distinct().limit(2).count() > 1;
+}
+
+@Nullable LiveGroup findGroup(FeedFilter filter) {
     return filter.prefix().isEmpty() ? broadGroups.get(filter) : prefixGroups.findValue(filter);
   }
 

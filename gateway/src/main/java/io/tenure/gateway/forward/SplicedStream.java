@@ -1,5 +1,6 @@
 package io.tenure.gateway.forward;
 
+import java.util.concurrent.TimeUnit;
 import io.tenure.gateway.relay.FeedRelay;
 import io.tenure.gateway.relay.FeedMember;
 import io.tenure.gateway.relay.ReaderStream;
@@ -36,13 +37,17 @@ final class SplicedStream extends CallerConnection implements ReaderStream {
 
   private static final int MAX_FREE_FRAME_BYTES = 16 << 10;
 
-  private final Hello hello;
+  /** A little more than the interval of a node's batches. */
+private static final long MAX_REDUNDANT_HEARTBEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(125);
+
+private final Hello hello;
   private final RawFrame frame = new RawFrame();
   private final MemoryAccount memory;
   private final MemoryAccount relayMemory;
 private @Nullable Address nodeAddress;
 private @Nullable Connection nodeConnection;
 private @Nullable FeedMember member;
+private long relayedFrameNanos = Long.MIN_VALUE / 2;
 
   SplicedStream(Forwarder forwarder, Connection connection, Hello hello) {
     super(forwarder, connection);
@@ -94,8 +99,7 @@ public boolean canTakeFrame(int frameBytes) {
 
 @Override
 public void sendToReader(Message message) {
-  connection.send(message);
-  updateCharge();
+  connection.send(message); relayedFrameNanos = forwarder.getLoop().getNanos(); updateCharge();
 }
 
 @Override
@@ -159,7 +163,7 @@ memory.release(memory.getUsedBytes());
       }
       accepted = true;
 updateCharge();
-if (member != null && passToMember(member, type, body)) {
+if (member != null && (passToMember(member, type, body) || isRedundantHeartbeat(type, body))) {
   return;
 }
       if (type == DISCARDED_FRAME || !hasMemory(body.getRemaining())) {
@@ -175,6 +179,13 @@ updateCharge();
 if (member != null && !connection.isWritable()) {
   member.returnAllToNode(); // The node's revocation of the reader would not be read.
 }
+}
+
+/** The node takes the reader for idle, while it may be getting shared frames. */
+private boolean isRedundantHeartbeat(int type, ByteReader body) {
+  return type == FrameTypes.FEED_CHANGES
+      && copyReader(body).readVarInt() == 0
+      && forwarder.getLoop().getNanos() - relayedFrameNanos < MAX_REDUNDANT_HEARTBEAT_NANOS;
 }
 
 /** Returns whether the frame is for the relay alone. */
