@@ -75,3 +75,17 @@ fan-out test had only one stuck reader.
 
 `HistoryChecks.answerRequest` answers `HISTORY_MISSING` before it checks that its replica is current. I read that for a false `CURSOR_EXPIRED`, and found none. The answer describes only that replica, and carries its configuration.
 A reader expires a cursor only when every in-sync member of the newest such configuration, and every other candidate, has given that answer. With the opposite order a learner would stay unresolved, so a cursor that has expired would time out as unavailable.
+
+## Saving a cursor of 16,384 partitions
+
+The suspect was `LazyCursor.toCursor`, which copies every position. **Wrong guess:** that took under 0.1 ms. A named consumer's commit took 26 ms, because its 64 shards are strided, so each shard's cursor had an array
+that spanned all partitions, and selecting, comparing and encoding it copied that array five times. A cursor now holds only its own partitions.
+
+| After a batch of 100 partitions, µs; three alternating runs in one thread | e9d0a023 | Now |
+| --- | --- | --- |
+| `cursor()` | 45, 83, 88 | 27, 24, 47 |
+| `cursor().toBytes()`, which is 80 KB | 1,195, 1,157, 1,127 | 577, 605, 591 |
+| Selecting and comparing 64 shards, and encoding those that changed | 26,615, 25,040, 26,266 | 1,076, 1,170, 1,374 |
+| Merging 64 shards | 2,301, 2,138, 1,868 | 868, 519, 867 |
+
+No format for deltas was added. A shard's cursor is 1.3 KB, and only shards with changes are stored, so a reader for which 80 KB per batch is too much uses a named consumer, or `selectPartitions`.

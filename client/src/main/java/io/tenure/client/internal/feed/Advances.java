@@ -91,22 +91,11 @@ final class Advances {
                 getChangeCount(index)));
   }
 
-  private Position getEnd(int index) {
+  Position getEnd(int index) {
     Advance advance = findDetailed(index);
     int offset = index * FIELD_COUNT;
     return advance != null
         ? advance.to()
         : new Position(fields[offset + LAST_INDEX], fields[offset + PRIMARY_EPOCH], 0, null);
-  }
-
-  /** Stores the last position of each partition that is not in {@code stored}, and adds it. */
-  void storeLastPositions(@Nullable Position[] positions, BitSet stored) {
-    for (int index = size - 1; index >= 0; index--) {
-      int partition = getPartition(index);
-      if (!stored.get(partition)) {
-        stored.set(partition);
-        positions[partition] = getEnd(index);
-      }
-    }
   }
 }

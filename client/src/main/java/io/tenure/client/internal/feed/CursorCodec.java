@@ -30,12 +30,14 @@ final class CursorCodec {
   private static final int FLAG_BITS = 3;
   private static final int VERSION_1_FLAG_BITS = 2;
 
-  private CursorCodec() {}
+  private static final int EXPECTED_HEADER_BYTES = 64;
+private static final int EXPECTED_POSITION_BYTES = 6;
+
+private CursorCodec() {}
 
   static byte[] encodeCursor(PositionCursor cursor) {
-    ByteWriter writer = new ByteWriter();
-    @Nullable Position[] positions = cursor.copyPositions();
-    int version = selectVersion(cursor.getFilter(), positions);
+    ByteWriter writer = new ByteWriter(EXPECTED_HEADER_BYTES + EXPECTED_POSITION_BYTES * cursor.getSlotCount());
+int version = selectVersion(cursor);
     writer.writeByte(version);
     writer.writeUuid(cursor.getClusterId());
     writer.writeVarInt(cursor.getPartitionCount());
@@ -43,7 +45,7 @@ final class CursorCodec {
     writer.writeString(filter.prefix());
     writer.writeVarInt(
         filter.kindMask() == FeedFilter.ALL.kindMask() ? ALL_KINDS : filter.kindMask());
-    boolean omitsUnread = omitUnreadPositions(positions);
+    boolean omitsUnread = omitsUnreadPositions(cursor);
     writer.writeByte(
         (cursor.keepsVersion1Ids() ? KEEPS_VERSION_1_IDS : 0)
             | (filter.exact() ? EXACT_NAME : 0)
@@ -51,58 +53,63 @@ final class CursorCodec {
     if (version >= SEVERAL_PREFIXES_VERSION) {
       writer.writeList(filter.alternatives(), (prefix, target) -> target.writeString(prefix));
     }
-    int skippedCount = 0;
-    long previousIndex = 0;
-    for (Position position : positions) {
-      if (position == null) {
-        skippedCount++;
-      } else {
-        writePosition(writer, position, skippedCount, previousIndex, version);
-        if (version >= COVERED_ROWS_VERSION) {
-          writeCoveredRows(writer, position, version);
-        }
-        skippedCount = 0;
-        previousIndex = position.index();
-      }
-    }
-    writer.writeInt(Checksums.computeChecksum(writer.getArray(), 0, writer.getSize()));
+    int previousPartition = -1;
+long previousIndex = 0;
+for (int slot = 0; slot < cursor.getSlotCount(); slot++) {
+  Position position = cursor.getPositionAt(slot);
+  if (omitsUnread && slot > 0 && position.equals(Position.UNREAD)) {
+    continue;
+  }
+  int partition = cursor.getPartitionAt(slot);
+  writePosition(writer, position, partition - previousPartition - 1, previousIndex, version);
+  if (version >= COVERED_ROWS_VERSION) {
+    writeCoveredRows(writer, position, version);
+  }
+  previousPartition = partition;
+  previousIndex = position.index();
+}
+
+writer.writeInt(Checksums.computeChecksum(writer.getArray(), 0, writer.getSize()));
     return writer.toByteArray();
   }
 
-  private static int selectVersion(FeedFilter filter, @Nullable Position[] positions) {
-    if (Arrays.stream(positions).anyMatch(CursorCodec::isInsideSharedLock)) {
-      return SHARED_GRANTS_VERSION;
-    }
-    if (Arrays.stream(positions).anyMatch(CursorCodec::hasCoveredRows)) {
-      return COVERED_ROWS_VERSION;
-    }
-    return filter.alternatives().isEmpty() ? FORMAT_VERSION : SEVERAL_PREFIXES_VERSION;
+  private static int selectVersion(PositionCursor cursor) {
+int version = cursor.getFilter().alternatives().isEmpty() ? FORMAT_VERSION : SEVERAL_PREFIXES_VERSION;
+for (int slot = 0; slot < cursor.getSlotCount(); slot++) {
+  Position position = cursor.getPositionAt(slot);
+  if (isInsideSharedLock(position)) {
+    return SHARED_GRANTS_VERSION;
+  } else if (hasCoveredRows(position)) {
+    version = COVERED_ROWS_VERSION;
   }
+}
+return version;
+}
 
-  private static boolean isInsideSharedLock(@Nullable Position position) {
-    return position != null
+private static boolean isInsideSharedLock(Position position) {
+return position.snapshotBound() != null
         && (hasToken(position.snapshotBound())
             || position.getCoveredRanges().stream().anyMatch(range -> hasToken(range.lastRow())));
-  }
+}
 
-  private static boolean hasToken(@Nullable SnapshotBound bound) {
+private static boolean hasToken(@Nullable SnapshotBound bound) {
     return bound != null && bound.lastToken() != SnapshotBound.WHOLE_NAME;
   }
 
   /**
-   * Clears the unread positions after the first if they are the majority of a cursor of all
-   * partitions, as under a hash-tagged prefix. Returns whether it did.
-   */
-  private static boolean omitUnreadPositions(@Nullable Position[] positions) {
-    List<@Nullable Position> list = Arrays.asList(positions);
-    if (list.contains(null) || Collections.frequency(list, Position.UNREAD) <= list.size() / 2) {
-      return false;
-    }
-    Collections.replaceAll(list.subList(1, list.size()), Position.UNREAD, null);
-    return true;
+ * The unread positions after the first are omitted if they are the majority of a cursor of all
+ * partitions, as under a hash-tagged prefix.
+ */
+private static boolean omitsUnreadPositions(PositionCursor cursor) {
+  int unreadCount = 0;
+  for (int slot = 0; slot < cursor.getSlotCount(); slot++) {
+    Position position = cursor.getPositionAt(slot);
+    unreadCount += position.index() == 0 && position.equals(Position.UNREAD) ? 1 : 0;
   }
+  return cursor.getSlotCount() == cursor.getPartitionCount() && unreadCount > cursor.getSlotCount() / 2;
+}
 
-  /** The index is a difference, because a restore or a recovery raises all partitions alike. */
+/** The index is a difference, because a restore or a recovery raises all partitions alike. */
   private static void writePosition(
       ByteWriter writer, Position position, int skippedCount, long previousIndex, int version) {
     SnapshotBound bound = position.snapshotBound();
@@ -144,9 +151,7 @@ final class CursorCodec {
         locksComplete, lastName, lastToken == 0 ? SnapshotBound.WHOLE_NAME : lastToken);
   }
 
-  private static boolean hasCoveredRows(@Nullable Position position) {
-    return position != null
-        && (position.pendingRowHashes() != null || !position.getCoveredRanges().isEmpty());
+  private static boolean hasCoveredRows(Position position) { return position.pendingRowHashes() != null || !position.getCoveredRanges().isEmpty();
   }
 
   private static void writeCoveredRows(ByteWriter writer, Position position, int version) {

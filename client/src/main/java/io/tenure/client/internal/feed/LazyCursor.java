@@ -1,5 +1,6 @@
 package io.tenure.client.internal.feed;
 
+import java.util.ArrayList;
 import io.tenure.protocol.feed.FeedFilter;
 import java.util.BitSet;
 import java.util.List;
@@ -39,7 +40,7 @@ final class LazyCursor {
 
   /** Returns the cursor after {@code newAdvances}, at a constant amortized cost per advance. */
   LazyCursor addAdvances(List<Advances> newAdvances) {
-    return collapsed != null || chainedAdvanceCount > MAX_CHAIN_FACTOR * base.getSpan()
+    return collapsed != null || chainedAdvanceCount > MAX_CHAIN_FACTOR * base.getSlotCount()
         ? new LazyCursor(toCursor(), null, newAdvances)
         : new LazyCursor(base, this, newAdvances);
   }
@@ -55,15 +56,15 @@ final class LazyCursor {
   PositionCursor toCursor() {
     PositionCursor cursor = collapsed;
     if (cursor == null) {
-      @Nullable Position[] positions = base.copyPositions();
-      BitSet stored = new BitSet(positions.length);
-      for (LazyCursor link = this; link != null; link = link.previous) {
-        for (int index = link.advances.size() - 1; index >= 0; index--) {
-          link.advances.get(index).storeLastPositions(positions, stored);
-        }
-      }
-      cursor = base.withPositions(positions);
-      collapsed = cursor;
+      List<Advances> newestFirst = new ArrayList<>();
+for (LazyCursor link = this; link != null; link = link.previous) {
+  for (int index = link.advances.size() - 1; index >= 0; index--) {
+    newestFirst.add(link.advances.get(index));
+  }
+}
+cursor = base.applyAdvances(newestFirst);
+
+collapsed = cursor;
     }
     return cursor;
   }

@@ -1,5 +1,6 @@
 package io.tenure.client.internal.feed;
 
+import java.util.BitSet;
 import io.tenure.client.FeedCursor;
 import io.tenure.client.internal.call.ClientEngine;
 import io.tenure.client.internal.support.Errors;
@@ -23,40 +24,46 @@ public final class PositionCursor implements FeedCursor {
   private final FeedFilter filter;
 
   private final int partitionCount;
-  private final int firstPartition;
+  /** Only the covered partitions, ascending, so that the cursor of a shard or a watch is cheap. */
+private final int[] partitions;
 
-  /**
-   * From {@code firstPartition} to the last covered partition, so that a watch's cursor is small.
-   * Null if not covered.
-   */
-  private final @Nullable Position[] positions;
+/** The position of each of {@link #partitions}. */
+private final Position[] positions;
 
-  private final boolean keepsVersion1Ids;
+private final boolean keepsVersion1Ids;
 
   PositionCursor(UUID clusterId, FeedFilter filter, @Nullable Position[] positions) {
     this(clusterId, filter, positions, /* keepsVersion1Ids= */ false);
   }
 
-  PositionCursor(
-      UUID clusterId, FeedFilter filter, @Nullable Position[] positions, boolean keepsVersion1Ids) {
-    this.keepsVersion1Ids = keepsVersion1Ids;
-    this.filter = filter;
-    this.clusterId = clusterId;
-    this.partitionCount = positions.length;
-    int first = 0;
-    int end = positions.length;
-    while (first < end && positions[first] == null) {
-      first++;
-    }
-    while (end > first && positions[end - 1] == null) {
-      end--;
-    }
-    this.firstPartition = first;
-    this.positions =
-        end - first == positions.length ? positions : Arrays.copyOfRange(positions, first, end);
+  /** {@code positionsByPartition} is null where the cursor does not cover the partition. */
+PositionCursor(UUID clusterId, FeedFilter filter, @Nullable Position[] positionsByPartition, boolean keepsVersion1Ids) {
+  this.keepsVersion1Ids = keepsVersion1Ids;
+  this.filter = filter;
+  this.clusterId = clusterId;
+  this.partitionCount = positionsByPartition.length;
+  BitSet covered = new BitSet();
+for (int partition = 0; partition < partitionCount; partition++) {
+  if (positionsByPartition[partition] != null) {
+    covered.set(partition);
   }
+}
+this.partitions = covered.stream().toArray();
 
-  /** Returns a cursor at the start of the first partition, in place of an unreadable one. */
+this.positions = new Position[partitions.length];
+  Arrays.setAll(positions, slot -> positionsByPartition[partitions[slot]]);
+}
+
+private PositionCursor(PositionCursor template, int[] partitions, Position[] positions) {
+  this.keepsVersion1Ids = template.keepsVersion1Ids;
+  this.filter = template.filter;
+  this.clusterId = template.clusterId;
+  this.partitionCount = template.partitionCount;
+  this.partitions = partitions;
+  this.positions = positions;
+}
+
+/** Returns a cursor at the start of the first partition, in place of an unreadable one. */
   public static PositionCursor createPlaceholder(UUID clusterId, int partitionCount) {
     @Nullable Position[] positions = new Position[partitionCount];
     positions[0] = Position.UNREAD;
@@ -85,7 +92,7 @@ public final class PositionCursor implements FeedCursor {
 
   /** Returns false if a reader would still have to resolve the start of a partition. */
   public boolean isResolved() {
-    return Arrays.stream(positions).allMatch(position -> position == null || position.isResolved());
+    return Arrays.stream(positions).allMatch(Position::isResolved);
   }
 
   /** Returns whether every position is resolved, outside a snapshot and between two records. */
@@ -93,10 +100,7 @@ public final class PositionCursor implements FeedCursor {
     return Arrays.stream(positions)
         .allMatch(
             position ->
-                position == null
-                    || (position.isResolved()
-                        && position.nextOrdinal() == 0
-                        && position.snapshotBound() == null));
+                position.isResolved() && position.nextOrdinal() == 0 && position.snapshotBound() == null);
   }
 
   /** Returns the highest index that this cursor has passed in any partition. */
@@ -105,7 +109,7 @@ public final class PositionCursor implements FeedCursor {
   }
 
   public long[] listIndexes() {
-    return partitions().stream().mapToLong(partition -> getPosition(partition).index()).toArray();
+    return Arrays.stream(positions).mapToLong(Position::index).toArray();
   }
 
   PositionCursor withPositions(@Nullable Position[] newPositions) {
@@ -129,17 +133,47 @@ public final class PositionCursor implements FeedCursor {
     return partitionCount;
   }
 
-  /** Returns an upper bound on the number of covered partitions. */
-  int getSpan() {
-    return positions.length;
+  /** Returns the number of covered partitions, whose slots are in ascending order of partitions. */
+int getSlotCount() {
+  return positions.length;
+}
+
+int getPartitionAt(int slot) {
+  return partitions[slot];
+}
+
+Position getPositionAt(int slot) {
+  return positions[slot];
+}
+
+/** Returns a negative number if {@code partition} is not covered. */
+private int findSlot(int partition) {
+  return partitions.length == partitionCount ? partition : Arrays.binarySearch(partitions, partition);
+}
+
+private @Nullable Position findPosition(int partition) {
+  int slot = findSlot(partition);
+  return slot >= 0 ? positions[slot] : null;
+}
+
+/** Returns this cursor after the advances of covered partitions in {@code newestFirst}. */
+PositionCursor applyAdvances(List<Advances> newestFirst) {
+  Position[] advanced = positions.clone();
+  BitSet advancedSlots = new BitSet(positions.length);
+  for (Advances advances : newestFirst) {
+    for (int index = advances.getSize() - 1; index >= 0; index--) {
+      int slot = findSlot(advances.getPartition(index));
+      if (!advancedSlots.get(slot)) {
+        advancedSlots.set(slot);
+        advanced[slot] = advances.getEnd(index);
+      }
+    }
   }
 
-  private @Nullable Position findPosition(int partition) {
-    int offset = partition - firstPartition;
-    return offset >= 0 && offset < positions.length ? positions[offset] : null;
-  }
+return new PositionCursor(this, partitions, advanced);
+}
 
-  /**
+/**
    * Returns the covered partitions that can have changes for the filter. The others are never read.
    */
   List<Integer> listReadPartitions() {
@@ -171,32 +205,31 @@ public final class PositionCursor implements FeedCursor {
 
   @Nullable Position[] copyPositions() {
     Position[] all = new Position[partitionCount];
-    System.arraycopy(positions, 0, all, firstPartition, positions.length);
+    for (int slot = 0; slot < positions.length; slot++) { all[partitions[slot]] = positions[slot]; }
     return all;
   }
 
   @Override
   public List<Integer> partitions() {
-    return IntStream.range(firstPartition, firstPartition + positions.length)
-        .filter(partition -> findPosition(partition) != null)
-        .boxed()
-        .toList();
-  }
+    return Arrays.stream(partitions).boxed().toList();
+}
 
-  @Override
-  public PositionCursor selectPartitions(Collection<Integer> partitions) {
-    if (partitions.isEmpty()) {
+@Override
+  public PositionCursor selectPartitions(Collection<Integer> selection) { if (selection.isEmpty()) {
       throw new IllegalArgumentException("partitions is empty; name at least one partition");
     }
-    Position[] selected = new Position[partitionCount];
-    for (int partition : partitions) {
-      Position position = getPosition(partition);
-      selected[partition] = position;
-    }
-    return withPositions(selected);
-  }
+    BitSet selected = new BitSet(partitionCount);
+for (int partition : selection) {
+  Limits.checkRange("partition", partition, 0, partitionCount - 1L);
+  selected.set(partition);
+}
+int[] selectedPartitions = selected.stream().toArray();
+Position[] selectedPositions = new Position[selectedPartitions.length];
+Arrays.setAll(selectedPositions, slot -> getPosition(selectedPartitions[slot]));
+return new PositionCursor(this, selectedPartitions, selectedPositions);
+}
 
-  /**
+/**
    * Returns the partitions in which this cursor is beyond {@code other}, which must cover them all.
    */
   public List<Integer> listAdvancedPartitions(FeedCursor other) {
@@ -237,11 +270,12 @@ public final class PositionCursor implements FeedCursor {
       }
       mergedFilter = commonFilter;
       keepsVersion1Ids |= part.keepsVersion1Ids;
-      for (int partition : part.partitions()) {
+      for (int slot = 0; slot < part.positions.length; slot++) {
+int partition = part.partitions[slot];
         if (merged[partition] != null) {
           throw new IllegalArgumentException("two cursors cover partition " + partition);
         }
-        merged[partition] = part.getPosition(partition);
+        merged[partition] = part.positions[slot];
       }
     }
     return new PositionCursor(first.clusterId, mergedFilter, merged, keepsVersion1Ids);
