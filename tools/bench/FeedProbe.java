@@ -87,7 +87,8 @@ public final class FeedProbe {
       versionSums.set(prefix, 0);
     }
     for (int index = -wholeCount; index < prefixCount; index++) {
-      readers.add(new Reader(connectTo(endpoints), index < 0 ? EVERY_PREFIX : index % PREFIX_COUNT));
+      readers.add(
+          new Reader(connectTo(endpoints), index < 0 ? EVERY_PREFIX : index % PREFIX_COUNT));
     }
   }
 

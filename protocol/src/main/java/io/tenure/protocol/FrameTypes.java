@@ -40,9 +40,9 @@ public final class FrameTypes {
   public static final int WATCH_NOTICE = 43;
   public static final int WATCH_REFUSAL = 44;
 
-// Between a gateway and a node, on a reader's feed connection.
-public static final int FEED_HAND_OFF_REQUEST = 45;
-public static final int FEED_HAND_OFF = 46;
+  // Between a gateway and a node, on a reader's feed connection.
+  public static final int FEED_HAND_OFF_REQUEST = 45;
+  public static final int FEED_HAND_OFF = 46;
 
   // Node and node.
   public static final int APPEND = 50;

@@ -57,7 +57,15 @@ class ArchitectureTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"runtime", "protocol", "core", "storage.log", "server.raft", "gateway.forward", "gateway.relay"})
+      strings = {
+        "runtime",
+        "protocol",
+        "core",
+        "storage.log",
+        "server.raft",
+        "gateway.forward",
+        "gateway.relay"
+      })
   void simulatedCodeUsesOnlyRuntimePorts(String packageName) {
     createDeterminismRule(packageName).check(CLASSES);
   }
@@ -98,7 +106,8 @@ class ArchitectureTest {
             "io.tenure.server..",
             "io.tenure.transport..",
             "io.tenure.http..",
-            "io.tenure.gateway.forward..", "io.tenure.gateway.relay..")
+            "io.tenure.gateway.forward..",
+            "io.tenure.gateway.relay..")
         .should()
         .callMethod(Runtime.class, "maxMemory")
         .check(CLASSES);

@@ -1,8 +1,5 @@
 package io.tenure.cli.security;
 
-import io.tenure.client.Change;
-import io.tenure.gateway.forward.GatewayCounters;
-import java.util.stream.Stream;
 import static io.tenure.cli.security.SecureCluster.DISTANT_EXPIRY;
 import static io.tenure.cli.security.SecureCluster.assertNotAuthorized;
 import static io.tenure.testing.Polling.waitUntil;
@@ -13,6 +10,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tenure.cli.local.ClusterLayout;
 import io.tenure.cli.local.LocalProcess;
+import io.tenure.client.Change;
 import io.tenure.client.ClientOptions;
 import io.tenure.client.Credentials;
 import io.tenure.client.FeedOptions;
@@ -21,6 +19,7 @@ import io.tenure.client.TenureClient;
 import io.tenure.client.WatchOptions;
 import io.tenure.client.internal.support.TlsCredentials;
 import io.tenure.gateway.GatewayProcess;
+import io.tenure.gateway.forward.GatewayCounters;
 import io.tenure.http.HttpConfig;
 import io.tenure.http.HttpService;
 import io.tenure.http.server.HttpServer;
@@ -58,6 +57,7 @@ import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -246,57 +246,59 @@ class GatewayAccessTest {
   }
 
   @Test
-void endsOnlyTheRevokedReadersOfASharedFeed(@TempDir Path directory) throws Exception {
-  List<String> names = List.of("first-reader", "second-reader", "third-reader");
-  List<String> tokens = new ArrayList<>();
-  for (String name : names) {
-    tokens.add(cluster.createPrincipal(name, role -> role.feed = SHOP));
-  }
-  copyGatewayFiles(directory);
-  Address address = reserveGatewayAddress();
-  FeedOptions options = FeedOptions.fromLatest().prefix("shop/{shared}");
-  try (GatewayProcess gateway = startGateway(address, directory);
-      TenureClient first = connectTo(address, cluster.loadToken(tokens.get(0)));
-      TenureClient second = connectTo(address, cluster.loadToken(tokens.get(1)));
-      TenureClient third = connectTo(address, cluster.loadToken(tokens.get(2)))) {
-    List<FeedReader> readers = new ArrayList<>();
-    Stream.of(first, second, third).forEach(client -> readers.add(client.openFeed(options)));
-    assertNotAuthorized(() -> readFeed(first, "bank/"));
-
-    // The shared stream runs with the credential of one of the first two.
-    for (String name : names.subList(0, 2)) {
-      waitUntil(() -> countRelayedCopies(gateway, readers) == readers.size());
-      cluster.security.updateAccess(access -> access.principals.remove(name));
-      cluster.awaitReload();
-      FeedReader revoked = readers.removeFirst();
-      assertNotAuthorized(() -> revoked.forEach(batch -> assertThat(batch.changes()).isEmpty()));
+  void endsOnlyTheRevokedReadersOfASharedFeed(@TempDir Path directory) throws Exception {
+    List<String> names = List.of("first-reader", "second-reader", "third-reader");
+    List<String> tokens = new ArrayList<>();
+    for (String name : names) {
+      tokens.add(cluster.createPrincipal(name, role -> role.feed = SHOP));
     }
-    countRelayedCopies(gateway, readers);
-  }
-}
+    copyGatewayFiles(directory);
+    Address address = reserveGatewayAddress();
+    FeedOptions options = FeedOptions.fromLatest().prefix("shop/{shared}");
+    try (GatewayProcess gateway = startGateway(address, directory);
+        TenureClient first = connectTo(address, cluster.loadToken(tokens.get(0)));
+        TenureClient second = connectTo(address, cluster.loadToken(tokens.get(1)));
+        TenureClient third = connectTo(address, cluster.loadToken(tokens.get(2)))) {
+      List<FeedReader> readers = new ArrayList<>();
+      Stream.of(first, second, third).forEach(client -> readers.add(client.openFeed(options)));
+      assertNotAuthorized(() -> readFeed(first, "bank/"));
 
-/** Writes a key, expects it from each reader, and returns how many frames were shared ones. */
-private static long countRelayedCopies(GatewayProcess gateway, List<FeedReader> readers) {
-  long earlierCount = getRelayedFrameCount(gateway);
-  long version = cluster.admin.put("shop/{shared}", "1");
-  for (FeedReader reader : readers) {
-    List<Change> changes = List.of();
-    while (changes.isEmpty()) {
-      changes = reader.poll(Duration.ofSeconds(30)).orElseThrow().changes();
+      // The shared stream runs with the credential of one of the first two.
+      for (String name : names.subList(0, 2)) {
+        waitUntil(() -> countRelayedCopies(gateway, readers) == readers.size());
+        cluster.security.updateAccess(access -> access.principals.remove(name));
+        cluster.awaitReload();
+        FeedReader revoked = readers.removeFirst();
+        assertNotAuthorized(() -> revoked.forEach(batch -> assertThat(batch.changes()).isEmpty()));
+      }
+      countRelayedCopies(gateway, readers);
     }
-    assertThat(changes).map(Change::index).containsExactly(version);
   }
-  return getRelayedFrameCount(gateway) - earlierCount;
-}
 
-private static long getRelayedFrameCount(GatewayProcess gateway) {
-  GatewayProcess.Parts parts = gateway.findParts();
-  return CompletableFuture.supplyAsync(() -> parts.gateway().getCounters().copyCounts(), parts.loop()::execute)
-      .join()
-      .get(GatewayCounters.Event.RELAYED_FEED_FRAMES);
-}
+  /** Writes a key, expects it from each reader, and returns how many frames were shared ones. */
+  private static long countRelayedCopies(GatewayProcess gateway, List<FeedReader> readers) {
+    long earlierCount = getRelayedFrameCount(gateway);
+    long version = cluster.admin.put("shop/{shared}", "1");
+    for (FeedReader reader : readers) {
+      List<Change> changes = List.of();
+      while (changes.isEmpty()) {
+        changes = reader.poll(Duration.ofSeconds(30)).orElseThrow().changes();
+      }
+      assertThat(changes).map(Change::index).containsExactly(version);
+    }
+    return getRelayedFrameCount(gateway) - earlierCount;
+  }
 
-@Test void disconnectsAClientWhoseTokenIsRevoked() throws Exception {
+  private static long getRelayedFrameCount(GatewayProcess gateway) {
+    GatewayProcess.Parts parts = gateway.findParts();
+    return CompletableFuture.supplyAsync(
+            () -> parts.gateway().getCounters().copyCounts(), parts.loop())
+        .join()
+        .get(GatewayCounters.Event.RELAYED_FEED_FRAMES);
+  }
+
+  @Test
+  void disconnectsAClientWhoseTokenIsRevoked() throws Exception {
     String token = cluster.createPrincipal("temporary", role -> role.read = SHOP);
     try (TenureClient client = connectToGateway(cluster.loadToken(token))) {
       assertThat(client.get("shop/absent")).isEmpty();

@@ -42,7 +42,7 @@ final class BacklogReader {
   private final Subscriptions subscriptions;
   private final RecordCache cache;
   private final BacklogFrames frames;
-private final SharedReads reads;
+  private final SharedReads reads;
   private final FrameEncoder encoder;
   private final LoopScheduler.Job job;
   private final BacklogTurns turns;
@@ -70,7 +70,9 @@ private final SharedReads reads;
       LogStore store,
       Subscriptions subscriptions,
       RecordCache cache,
-      BacklogFrames frames, long sharedReadBytes, Consumer<Subscription> onCaughtUp) {
+      BacklogFrames frames,
+      long sharedReadBytes,
+      Consumer<Subscription> onCaughtUp) {
     this.onCaughtUp = onCaughtUp;
     this.job =
         context.admission().scheduler().createJob(WorkClass.BACKGROUND, this::serveNextStream);
@@ -82,7 +84,7 @@ private final SharedReads reads;
     this.subscriptions = subscriptions;
     this.cache = cache;
     this.frames = frames;
-this.reads = new SharedReads(loop, store, sharedReadBytes, this::countStoreRead);
+    this.reads = new SharedReads(loop, store, sharedReadBytes, this::countStoreRead);
     this.encoder = new FrameEncoder(context, "feed-backlog", /* shared= */ false);
   }
 
@@ -169,13 +171,15 @@ this.reads = new SharedReads(loop, store, sharedReadBytes, this::countStoreRead)
     job.wake();
   }
 
-  void evictReads() { reads.evictReads(); }
+  void evictReads() {
+    reads.evictReads();
+  }
 
-void removeStream(FeedStream stream) {
-turns.removeStream(stream);
-}
+  void removeStream(FeedStream stream) {
+    turns.removeStream(stream);
+  }
 
-/** Notes new records of {@code feed}, which the readers that are behind in it must also pass. */
+  /** Notes new records of {@code feed}, which the readers that are behind in it must also pass. */
   void noteGrowth(PartitionFeed feed, long byteCount) {
     turns.addGrowth(feed, byteCount);
   }
@@ -281,7 +285,9 @@ turns.removeStream(stream);
     }
     feed.pendingReadCount++;
     reserveBytes(subscription.stream, readBytes);
-    reads.readRecords(feed, subscription.queuedIndex,
+    reads.readRecords(
+        feed,
+        subscription.queuedIndex,
         lastIndex,
         readBytes,
         stored -> {
@@ -328,19 +334,19 @@ turns.removeStream(stream);
   }
 
   private void countStoreRead(List<LogRecord> stored) {
-counters.increment(Counters.Event.FEED_BACKLOG_READS);
-if (stored.isEmpty()) {
-  return;
-}
-int storedBytes = stored.stream().mapToInt(LogRecord::getSize).sum();
-turns.chargeRead(storedBytes);
-recentReadBytes += storedBytes - recentReadBytes / 16;
-recentReadRecordCount += stored.size() - recentReadRecordCount / 16;
-expectedRecordBytes =
+    counters.increment(Counters.Event.FEED_BACKLOG_READS);
+    if (stored.isEmpty()) {
+      return;
+    }
+    int storedBytes = stored.stream().mapToInt(LogRecord::getSize).sum();
+    turns.chargeRead(storedBytes);
+    recentReadBytes += storedBytes - recentReadBytes / 16;
+    recentReadRecordCount += stored.size() - recentReadRecordCount / 16;
+    expectedRecordBytes =
         Math.max(storedBytes / stored.size(), expectedRecordBytes - expectedRecordBytes / 8);
-}
+  }
 
-private List<OutputFrame> sendRecords(Subscription subscription, List<LogRecord> stored) {
+  private List<OutputFrame> sendRecords(Subscription subscription, List<LogRecord> stored) {
     PartitionFeed feed = subscription.feed;
     if (stored.isEmpty()) {
       subscriptions.endForMissingHistory(subscription);
@@ -348,7 +354,7 @@ private List<OutputFrame> sendRecords(Subscription subscription, List<LogRecord>
     }
     turns.chargeScan(stored.stream().mapToLong(LogRecord::getSize).sum());
 
-List<LogRecord> records = new ArrayList<>(stored);
+    List<LogRecord> records = new ArrayList<>(stored);
     subscription.advanceTo(
         stored.getLast().getIndex(), feed.toLoopMicros(stored.getLast(), logs, loop));
 

@@ -1,16 +1,13 @@
 package io.tenure.core.feed;
 
-import java.util.NavigableMap;
-import java.util.TreeMap;
-import java.util.Map;
-import java.util.HashMap;
 import io.tenure.core.NodeContext;
 import io.tenure.core.admission.DiskBucket;
 import io.tenure.runtime.EventLoop;
-import java.util.Collections;
 import java.util.Comparator;
-import java.util.LinkedHashSet;
-import java.util.Set;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -35,8 +32,8 @@ final class BacklogTurns {
   private static final double READ_WEIGHT = 0.5;
   private static final double SEND_WEIGHT = 0.125;
 
-/** The part of {@link #READ_WEIGHT} that each filter takes again if it shares the read. */
-private static final double SCAN_WEIGHT = 0.0625;
+  /** The part of {@link #READ_WEIGHT} that each filter takes again if it shares the read. */
+  private static final double SCAN_WEIGHT = 0.0625;
 
   /**
    * Without tokens, the feed may cost this multiple of what it would cost if all readers were
@@ -51,19 +48,19 @@ private static final double SCAN_WEIGHT = 0.0625;
   private static final long MAX_OFFLOAD_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   /** A stream that waits, with the position of its first subscription. */
-private record Turn(long queuedMicros, int partition, long queuedIndex, int streamId) {
-  static final Comparator<Turn> OLDEST_FIRST =
-      Comparator.comparingLong(Turn::queuedMicros)
-          .thenComparingInt(Turn::partition)
-          .thenComparingLong(Turn::queuedIndex)
-          .thenComparingInt(Turn::streamId);
-}
+  private record Turn(long queuedMicros, int partition, long queuedIndex, int streamId) {
+    static final Comparator<Turn> OLDEST_FIRST =
+        Comparator.comparingLong(Turn::queuedMicros)
+            .thenComparingInt(Turn::partition)
+            .thenComparingLong(Turn::queuedIndex)
+            .thenComparingInt(Turn::streamId);
+  }
 
-private final EventLoop loop;
+  private final EventLoop loop;
   private final DiskBucket bucket;
   private final Runnable onDue;
   private final NavigableMap<Turn, FeedStream> streamsByTurn = new TreeMap<>(Turn.OLDEST_FIRST);
-private final Map<FeedStream, Turn> turnsByStream = new HashMap<>();
+  private final Map<FeedStream, Turn> turnsByStream = new HashMap<>();
 
   /** Also what takes tokens is subtracted, so the rate is the higher of the two, not their sum. */
   private long allowanceBytes;
@@ -79,22 +76,22 @@ private final Map<FeedStream, Turn> turnsByStream = new HashMap<>();
   }
 
   /** Adds or moves a stream, which must have a backlog. */
-void addStream(FeedStream stream) {
-Subscription first = stream.backlog.first();
-Turn turn = new Turn(first.queuedMicros, first.feed.partition, first.queuedIndex, stream.id);
-Turn earlierTurn = turnsByStream.put(stream, turn);
-if (earlierTurn != null) {
-  streamsByTurn.remove(earlierTurn);
-}
-streamsByTurn.put(turn, stream);
-}
+  void addStream(FeedStream stream) {
+    Subscription first = stream.backlog.first();
+    Turn turn = new Turn(first.queuedMicros, first.feed.partition, first.queuedIndex, stream.id);
+    Turn earlierTurn = turnsByStream.put(stream, turn);
+    if (earlierTurn != null) {
+      streamsByTurn.remove(earlierTurn);
+    }
+    streamsByTurn.put(turn, stream);
+  }
 
-/** Forgets a stream before its id is reused. */
-void removeStream(FeedStream stream) {
-Turn turn = turnsByStream.remove(stream);
-if (turn != null) {
-  streamsByTurn.remove(turn);
-}
+  /** Forgets a stream before its id is reused. */
+  void removeStream(FeedStream stream) {
+    Turn turn = turnsByStream.remove(stream);
+    if (turn != null) {
+      streamsByTurn.remove(turn);
+    }
   }
 
   /** Returns null if no stream waits, or its turn is not due yet. */
@@ -115,19 +112,20 @@ if (turn != null) {
     FeedStream next =
         ++turnCount % NEAREST_TURN_INTERVAL == 0
             ? selectAmongNearest()
-            : streamsByTurn.firstEntry().getValue(); removeStream(next);
+            : streamsByTurn.firstEntry().getValue();
+    removeStream(next);
     return next;
   }
 
   /** The single nearest reader would leave the others behind, and then read the log alone. */
   private FeedStream selectAmongNearest() {
     long newestMicros = streamsByTurn.lastKey().queuedMicros;
-long lagMicros = Math.max(0, TimeUnit.NANOSECONDS.toMicros(loop.getNanos()) - newestMicros);
-long oldestMicros = newestMicros - (NEAREST_LAG_FACTOR - 1) * lagMicros;
-return streamsByTurn.ceilingEntry(new Turn(oldestMicros, -1, 0, 0)).getValue();
-}
+    long lagMicros = Math.max(0, TimeUnit.NANOSECONDS.toMicros(loop.getNanos()) - newestMicros);
+    long oldestMicros = newestMicros - (NEAREST_LAG_FACTOR - 1) * lagMicros;
+    return streamsByTurn.ceilingEntry(new Turn(oldestMicros, -1, 0, 0)).getValue();
+  }
 
-private void scheduleTimer(long delayNanos) {
+  private void scheduleTimer(long delayNanos) {
     if (!timerPending) {
       timerPending = true;
       loop.schedule(
@@ -151,9 +149,12 @@ private void scheduleTimer(long delayNanos) {
     }
   }
 
-  void chargeScan(long byteCount) { chargeBytes((long) (SCAN_WEIGHT * (double) byteCount)); }
+  void chargeScan(long byteCount) {
+    chargeBytes((long) (SCAN_WEIGHT * (double) byteCount));
+  }
 
-void chargeRead(long byteCount) { chargeBytes((long) ((READ_WEIGHT - SCAN_WEIGHT) * (double) byteCount));
+  void chargeRead(long byteCount) {
+    chargeBytes((long) ((READ_WEIGHT - SCAN_WEIGHT) * (double) byteCount));
   }
 
   void chargeSend(long plainBytes) {

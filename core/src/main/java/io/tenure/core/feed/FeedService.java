@@ -62,7 +62,8 @@ public final class FeedService implements Acceptor.Service, CommittedLogs.Listen
   private static final int MAX_PROGRESS_RANGES_PER_TICK = 512;
 
   /**
-   * The live frames, the backlog frames, and the two caches of records together, each take at most this part of the callers' buffer memory.
+   * The live frames, the backlog frames, and the two caches of records together, each take at most
+   * this part of the callers' buffer memory.
    */
   private static final int CACHE_DIVISOR = 8;
 
@@ -78,9 +79,9 @@ public final class FeedService implements Acceptor.Service, CommittedLogs.Listen
   private static final double MAX_THROTTLE = 0.85;
 
   /** A stream that is behind in many partitions has its backlog counted less often. */
-private static final int COUNTED_SUBSCRIPTIONS_PER_TICK = 32;
+  private static final int COUNTED_SUBSCRIPTIONS_PER_TICK = 32;
 
-private static final int TICKS_PER_REPLICA_CHECK = 4;
+  private static final int TICKS_PER_REPLICA_CHECK = 4;
   private static final int TICKS_PER_SECOND = 40;
 
   private final NodeContext context;
@@ -90,7 +91,7 @@ private static final int TICKS_PER_REPLICA_CHECK = 4;
   private final RecordCache cache;
   private final BacklogFrames backlogFrames;
   private final ReaderBalancer balancer;
-private final HandOffs handOffs;
+  private final HandOffs handOffs;
   private final LoopScheduler.Job sendJob;
   private final StreamSteps steps;
   private final SequencedSet<FeedStream> sendingStreams = new LinkedHashSet<>();
@@ -125,10 +126,17 @@ private final HandOffs handOffs;
     backlogFrames = new BacklogFrames(context.loop(), cacheBytes);
     backlog =
         new BacklogReader(
-            context, logs, store, subscriptions, cache, backlogFrames, cacheBytes / 2, this::makeLive);
+            context,
+            logs,
+            store,
+            subscriptions,
+            cache,
+            backlogFrames,
+            cacheBytes / 2,
+            this::makeLive);
     publisher = new LivePublisher(context, logs, cacheBytes, backlog, cache, streamsById);
     handOffs = new HandOffs(subscriptions);
-balancer = new ReaderBalancer(context, logs, subscriptions);
+    balancer = new ReaderBalancer(context, logs, subscriptions);
   }
 
   public int getStreamCount() {
@@ -190,12 +198,13 @@ balancer = new ReaderBalancer(context, logs, subscriptions);
     updateThrottle();
     List.copyOf(streamsById.values()).forEach(this::checkStream);
     handOffs.answerRequests();
-if (isBatchDue()) {
+    if (isBatchDue()) {
       batchTick = publisher.getUnpublishedBytes() > 0 ? tickCount : batchTick;
       publisher.publishRecords(this::scheduleSends);
     }
     publisher.joinFromCache(this::scheduleSends);
-    cache.evictRecords(); backlog.evictReads();
+    cache.evictRecords();
+    backlog.evictReads();
     backlogFrames.evictChunks(/* hasReaders= */ !streamsById.isEmpty());
     if (tickCount % TICKS_PER_REPLICA_CHECK == 0) {
       subscriptions.redirectFromStaleReplicas(steps);
@@ -211,8 +220,10 @@ if (isBatchDue()) {
       return;
     }
     long phase = tickCount + stream.id;
-if (phase % MAX_BATCH_TICKS == 0 || !stream.hasMemory()) { stream.updateCharge(); }
-if (stream.isStalledOverShare()) {
+    if (phase % MAX_BATCH_TICKS == 0 || !stream.hasMemory()) {
+      stream.updateCharge();
+    }
+    if (stream.isStalledOverShare()) {
       stream.refuseForMemory();
       removeStream(stream);
       return;
@@ -220,10 +231,10 @@ if (stream.isStalledOverShare()) {
     publisher.enforceWindow(stream);
     stream.sendHeartbeatIfIdle();
     if (!stream.backlog.isEmpty() && phase % MAX_BATCH_TICKS == 0) {
-if (tickCount - stream.countTick >= stream.backlog.size() / COUNTED_SUBSCRIPTIONS_PER_TICK) {
-      stream.countTick = tickCount;
-      stream.countBacklog(logs);
-}
+      if (tickCount - stream.countTick >= stream.backlog.size() / COUNTED_SUBSCRIPTIONS_PER_TICK) {
+        stream.countTick = tickCount;
+        stream.countBacklog(logs);
+      }
       backlog.scheduleReads(stream);
     }
     int progressTicks =
@@ -288,7 +299,8 @@ if (tickCount - stream.countTick >= stream.backlog.size() / COUNTED_SUBSCRIPTION
 
   private boolean unsubscribeNext(FeedStream stream, Iterator<Subscription> remaining) {
     if (!remaining.hasNext()) {
-      streamsById.remove(stream.id); backlog.removeStream(stream);
+      streamsById.remove(stream.id);
+      backlog.removeStream(stream);
       usedStreamIds.clear(stream.id);
       stream.releaseMemory();
       return false;
@@ -344,7 +356,7 @@ if (tickCount - stream.countTick >= stream.backlog.size() / COUNTED_SUBSCRIPTION
         case FrameTypes.FEED_OPEN -> openStream(FeedOpen.decode(body));
         case FrameTypes.FEED_CONFIRM -> handleConfirm(FeedConfirm.decode(body));
         case FrameTypes.FEED_HAND_OFF_REQUEST -> handOffs.addRequest(stream);
-case FrameTypes.FEED_SUBSCRIBE -> queueSubscription(FeedSubscribe.decode(body));
+        case FrameTypes.FEED_SUBSCRIBE -> queueSubscription(FeedSubscribe.decode(body));
         default ->
             throw new MalformedDataException(
                 "unexpected frame type %d on a feed stream".formatted(type));

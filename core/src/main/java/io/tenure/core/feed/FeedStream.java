@@ -6,7 +6,6 @@ import io.tenure.core.admission.MemoryAccount;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.feed.FeedChanges;
 import io.tenure.protocol.feed.FeedFilter;
-import io.tenure.protocol.feed.FeedNotice;
 import io.tenure.protocol.feed.FeedOpen;
 import io.tenure.protocol.feed.FeedSubscribe;
 import io.tenure.protocol.handshake.Refusal;
@@ -52,7 +51,7 @@ final class FeedStream {
   long backlogRecordCount;
 
   long progressTick;
-long countTick;
+  long countTick;
 
   private final NodeContext context;
   private final MemoryAccount memory;
@@ -113,11 +112,11 @@ long countTick;
   }
 
   /** Returns whether everything that the reader lacks has been passed to the socket. */
-boolean isDrained() {
-  return queue.isEmpty() && backlog.isEmpty() && pendingReadBytes == 0 && connection.isWritable();
-}
+  boolean isDrained() {
+    return queue.isEmpty() && backlog.isEmpty() && pendingReadBytes == 0 && connection.isWritable();
+  }
 
-void addNotice(Message notice) {
+  void addNotice(Message notice) {
     OutputFrame frame = new OutputFrame(false);
     frame.message = notice;
     queuedNoticeCount++;

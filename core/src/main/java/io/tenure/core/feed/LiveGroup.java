@@ -20,8 +20,8 @@ final class LiveGroup {
    */
   long sentIndex;
 
-/** The primary epoch at {@link #sentIndex}. */
-long sentEpoch;
+  /** The primary epoch at {@link #sentIndex}. */
+  long sentEpoch;
 
   LiveGroup(FeedFilter filter) {
     this.filter = filter;

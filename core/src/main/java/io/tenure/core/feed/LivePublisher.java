@@ -1,7 +1,5 @@
 package io.tenure.core.feed;
 
-import java.util.Set;
-import java.util.LinkedHashSet;
 import io.tenure.core.Counters;
 import io.tenure.core.NodeContext;
 import io.tenure.protocol.feed.FeedFilter;
@@ -10,8 +8,10 @@ import io.tenure.protocol.log.LogRecord;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Sends new commits to the readers that are caught up, and cached records to those that almost are.
@@ -24,9 +24,9 @@ final class LivePublisher {
   private static final long MAX_UNENCODED_CACHED_BYTES = 4L << 20;
 
   /** A filter with a prefix mostly skips records, which counts as this part of their size. */
-private static final int SCAN_DIVISOR = 4;
+  private static final int SCAN_DIVISOR = 4;
 
-private record Recipients(FeedFilter filter, BitSet streamIds) {}
+  private record Recipients(FeedFilter filter, BitSet streamIds) {}
 
   private record JoinPoint(int partition, long afterIndex, FeedFilter filter) {}
 
@@ -47,7 +47,7 @@ private record Recipients(FeedFilter filter, BitSet streamIds) {}
   private final Map<Integer, FeedStream> streamsById;
   private final List<PartitionFeed> changedFeeds = new ArrayList<>();
   private final Set<FeedStream> progressStreams = new LinkedHashSet<>();
-private final Map<Recipients, List<FrameEncoder.RecordRun>> runsByRecipients =
+  private final Map<Recipients, List<FrameEncoder.RecordRun>> runsByRecipients =
       new LinkedHashMap<>();
   private long unpublishedBytes;
   private long unencodedBytes;
@@ -69,7 +69,8 @@ private final Map<Recipients, List<FrameEncoder.RecordRun>> runsByRecipients =
     this.streamsById = streamsById;
   }
 
-  boolean hasUnpublishedOutput() { return !changedFeeds.isEmpty() || !progressStreams.isEmpty();
+  boolean hasUnpublishedOutput() {
+    return !changedFeeds.isEmpty() || !progressStreams.isEmpty();
   }
 
   long getUnpublishedBytes() {
@@ -116,8 +117,8 @@ private final Map<Recipients, List<FrameEncoder.RecordRun>> runsByRecipients =
       }
     }
     changedFeeds.clear();
-progressStreams.forEach(this::addProgress);
-progressStreams.clear();
+    progressStreams.forEach(this::addProgress);
+    progressStreams.clear();
     long batchBytes = unpublishedBytes;
     unpublishedBytes = 0;
     unencodedBytes += batchBytes;
@@ -158,19 +159,22 @@ progressStreams.clear();
   }
 
   /**
-   * Moves the cursor of {@code stream} past the published records that its prefix did not match, with the next batch.
+   * Moves the cursor of {@code stream} past the published records that its prefix did not match,
+   * with the next batch.
    */
   void requestProgress(FeedStream stream) {
-  progressStreams.add(stream);
+    progressStreams.add(stream);
   }
 
   private void addProgress(FeedStream stream) {
     for (Subscription subscription : stream.subscriptionsByPartition.values()) {
       if (subscription.group != null) {
         addProgress(subscription.feed, subscription.group);
-      } } }
+      }
+    }
+  }
 
-private void addProgress(PartitionFeed feed, LiveGroup group) {
+  private void addProgress(PartitionFeed feed, LiveGroup group) {
     long publishedIndex = feed.getPublishedIndex(logs);
     if (group.sentIndex < publishedIndex) {
       addRun(
@@ -222,7 +226,9 @@ private void addProgress(PartitionFeed feed, LiveGroup group) {
         return false;
       }
       List<LogRecord> records = cache.copyRecordsAfter(subscription.feed, point.afterIndex);
-      unencodedCachedBytes += records.stream().mapToLong(LogRecord::getSize).sum() / (point.filter.selectsNames() ? SCAN_DIVISOR : 1);
+      unencodedCachedBytes +=
+          records.stream().mapToLong(LogRecord::getSize).sum()
+              / (point.filter.selectsNames() ? SCAN_DIVISOR : 1);
       group =
           new JoinGroup(
               new FrameEncoder.RecordRun(point.partition, records),
@@ -235,7 +241,8 @@ private void addProgress(PartitionFeed feed, LiveGroup group) {
   }
 
   private void addRun(LiveGroup group, FrameEncoder.RecordRun run) {
-    group.sentIndex = run.records().getLast().getIndex(); group.sentEpoch = run.records().getLast().getPrimaryEpoch();
+    group.sentIndex = run.records().getLast().getIndex();
+    group.sentEpoch = run.records().getLast().getPrimaryEpoch();
     addRun(run, new Recipients(group.filter, group.streamIds));
   }
 

@@ -50,7 +50,8 @@ final class PartitionFeed {
    */
   private OptionalLong clockOffsetMicros = OptionalLong.empty();
 
-  PartitionFeed(int partition, long appliedEpoch) { publishedEpoch = appliedEpoch;
+  PartitionFeed(int partition, long appliedEpoch) {
+    publishedEpoch = appliedEpoch;
     this.partition = partition;
   }
 
@@ -72,10 +73,15 @@ final class PartitionFeed {
   }
 
   boolean hasSeveralFilters() {
-  return subscriptions.stream().map(subscription -> subscription.stream.getFilter()).distinct().limit(2).count() > 1;
-}
+    return subscriptions.stream()
+            .map(subscription -> subscription.stream.getFilter())
+            .distinct()
+            .limit(2)
+            .count()
+        > 1;
+  }
 
-@Nullable LiveGroup findGroup(FeedFilter filter) {
+  @Nullable LiveGroup findGroup(FeedFilter filter) {
     return filter.prefix().isEmpty() ? broadGroups.get(filter) : prefixGroups.findValue(filter);
   }
 
@@ -89,7 +95,8 @@ final class PartitionFeed {
       group = prefixGroups.getOrCreateValue(filter, LiveGroup::new);
       joinedGroups.add(group);
     }
-    group.sentIndex = publishedIndex; group.sentEpoch = publishedEpoch;
+    group.sentIndex = publishedIndex;
+    group.sentEpoch = publishedEpoch;
     group.streamIds.set(subscription.stream.id);
     subscription.group = group;
     liveCount++;

@@ -29,8 +29,8 @@ final class Subscription {
   final long lastIndex;
   final long startNanos;
 
-/** The last record of which the reader had any change when it subscribed. */
-final long seenIndex;
+  /** The last record of which the reader had any change when it subscribed. */
+  final long seenIndex;
 
   /** The last index queued for the reader. Not maintained while the subscription is live. */
   long queuedIndex;
@@ -54,7 +54,8 @@ final long seenIndex;
     this.feed = feed;
     this.queuedIndex = request.afterIndex();
     this.lastIndex = request.lastIndex();
-    this.seenIndex = request.lastRecord().index(); this.startNanos = startNanos;
+    this.seenIndex = request.lastRecord().index();
+    this.startNanos = startNanos;
   }
 
   /** The subscription must not be in its stream's backlog, which is ordered by the time. */

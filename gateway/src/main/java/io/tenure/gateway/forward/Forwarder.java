@@ -1,10 +1,10 @@
 package io.tenure.gateway.forward;
 
-import io.tenure.gateway.relay.FeedRelay;
 import io.tenure.core.NodeContext;
 import io.tenure.core.admission.MemoryAccount;
 import io.tenure.core.admission.MemoryBudget;
 import io.tenure.core.node.Node;
+import io.tenure.gateway.relay.FeedRelay;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.Role;
 import io.tenure.protocol.access.Principal;
@@ -47,7 +47,7 @@ public final class Forwarder {
   private final boolean insideNode;
   private final SharedWatches watches = new SharedWatches(this);
   private final FeedRelay relay;
-private final RawFrame rawFrame = new RawFrame();
+  private final RawFrame rawFrame = new RawFrame();
   private final Set<CallerConnection> callers = new LinkedHashSet<>();
   private final Set<WorkerSession> chargedSessions = new LinkedHashSet<>();
   private int clientCount;
@@ -64,7 +64,8 @@ private final RawFrame rawFrame = new RawFrame();
       int nodeConnectionCount,
       int channelCount,
       int credentialCount,
-      int sharedWatchCount, int sharedFeedCount,
+      int sharedWatchCount,
+      int sharedFeedCount,
       long queuedBytes) {}
 
   Forwarder(
@@ -81,7 +82,10 @@ private final RawFrame rawFrame = new RawFrame();
     this.credentials = new CredentialTable(loop, nodes);
     this.memory = memory;
     this.insideNode = insideNode;
-this.relay = new FeedRelay( memory.getOwnCaller().buffers(), () -> nodes.getCounters().increment(GatewayCounters.Event.RELAYED_FEED_FRAMES));
+    this.relay =
+        new FeedRelay(
+            memory.getOwnCaller().buffers(),
+            () -> nodes.getCounters().increment(GatewayCounters.Event.RELAYED_FEED_FRAMES));
   }
 
   /** Makes a node forward for its clients, from its registration on. Call it on the node's loop. */
@@ -161,7 +165,8 @@ this.relay = new FeedRelay( memory.getOwnCaller().buffers(), () -> nodes.getCoun
         (int) nodes.streamConnections().filter(node -> node.findClock() != null).count(),
         nodes.streamConnections().mapToInt(NodeConnection::getChannelCount).sum(),
         credentials.getSize(),
-        watches.getSize(), relay.countSharedStreams(),
+        watches.getSize(),
+        relay.countSharedStreams(),
         memory.getBuffers().getUsedBytes());
   }
 
@@ -189,9 +194,11 @@ this.relay = new FeedRelay( memory.getOwnCaller().buffers(), () -> nodes.getCoun
     return watches;
   }
 
-  FeedRelay getRelay() { return relay; }
+  FeedRelay getRelay() {
+    return relay;
+  }
 
-CredentialTable getCredentials() {
+  CredentialTable getCredentials() {
     return credentials;
   }
 
@@ -258,7 +265,8 @@ CredentialTable getCredentials() {
 
     List.copyOf(chargedSessions).forEach(WorkerSession::updateCharge);
     maps.answerRequests();
-    routeWatches.handleTick(); relay.handleTick();
+    routeWatches.handleTick();
+    relay.handleTick();
     if (clientCount > 0 && !insideNode) {
       clocks.refreshIfDue();
     }

@@ -105,7 +105,9 @@ public final class Gateway {
   }
 
   public Forwarder.Usage measureUsage() {
-    return forwarder == null ? new Forwarder.Usage(0, 0, 0, 0, 0, 0, 0, 0) : forwarder.measureUsage();
+    return forwarder == null
+        ? new Forwarder.Usage(0, 0, 0, 0, 0, 0, 0, 0)
+        : forwarder.measureUsage();
   }
 
   /** Returns those of the nodes that are up. Thread-safe. */

@@ -11,7 +11,7 @@ public final class GatewayCounters {
     REQUESTS,
     OVERLOAD_REFUSALS,
     NODE_CONNECTION_FAILURES,
-RELAYED_FEED_FRAMES
+    RELAYED_FEED_FRAMES
   }
 
   private final long[] counts = new long[Event.values().length];

@@ -1,35 +1,35 @@
 package io.tenure.gateway.forward;
 
-import java.util.concurrent.TimeUnit;
-import io.tenure.gateway.relay.FeedRelay;
-import io.tenure.gateway.relay.FeedMember;
-import io.tenure.gateway.relay.ReaderStream;
-import io.tenure.protocol.feed.FeedOpen;
-import io.tenure.protocol.feed.FeedNotice;
-import io.tenure.protocol.feed.FeedHandOff;
-import io.tenure.runtime.Address;
-import io.tenure.runtime.Message;
-import io.tenure.runtime.MalformedDataException;
 import io.tenure.core.admission.MemoryAccount;
+import io.tenure.gateway.relay.FeedMember;
+import io.tenure.gateway.relay.FeedRelay;
+import io.tenure.gateway.relay.ReaderStream;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.Role;
 import io.tenure.protocol.access.Principal;
 import io.tenure.protocol.channel.RawFrame;
+import io.tenure.protocol.feed.FeedHandOff;
+import io.tenure.protocol.feed.FeedNotice;
+import io.tenure.protocol.feed.FeedOpen;
 import io.tenure.protocol.handshake.Hello;
 import io.tenure.protocol.handshake.Refusal;
 import io.tenure.protocol.map.NodeInfo;
+import io.tenure.runtime.Address;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.CloseReason;
 import io.tenure.runtime.Connection;
 import io.tenure.runtime.ConnectionHandler;
+import io.tenure.runtime.MalformedDataException;
+import io.tenure.runtime.Message;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A feed reader's connection, joined to a node connection of its own. Each side is read only while
- * the other is writable, so TCP's flow control reaches from the reader to the node. While it
- * is caught up, the {@link FeedRelay} may send it the changes instead.
+ * the other is writable, so TCP's flow control reaches from the reader to the node. While it is
+ * caught up, the {@link FeedRelay} may send it the changes instead.
  */
 final class SplicedStream extends CallerConnection implements ReaderStream {
   /** A reader sends only short requests. */
@@ -38,23 +38,23 @@ final class SplicedStream extends CallerConnection implements ReaderStream {
   private static final int MAX_FREE_FRAME_BYTES = 16 << 10;
 
   /** A little more than the interval of a node's batches. */
-private static final long MAX_REDUNDANT_HEARTBEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(125);
+  private static final long MAX_REDUNDANT_HEARTBEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(125);
 
-private final Hello hello;
+  private final Hello hello;
   private final RawFrame frame = new RawFrame();
   private final MemoryAccount memory;
   private final MemoryAccount relayMemory;
-private @Nullable Address nodeAddress;
-private @Nullable Connection nodeConnection;
-private @Nullable FeedMember member;
-private long relayedFrameNanos = Long.MIN_VALUE / 2;
+  private @Nullable Address nodeAddress;
+  private @Nullable Connection nodeConnection;
+  private @Nullable FeedMember member;
+  private long relayedFrameNanos = Long.MIN_VALUE / 2;
 
   SplicedStream(Forwarder forwarder, Connection connection, Hello hello) {
     super(forwarder, connection);
     this.hello = hello;
     this.memory = forwarder.createAccount(Principal.getPeer(connection));
     this.relayMemory = forwarder.createAccount(Principal.getPeer(connection));
-connection.setMaxInboundFrameBytes(MAX_REQUEST_BYTES);
+    connection.setMaxInboundFrameBytes(MAX_REQUEST_BYTES);
   }
 
   @Override
@@ -65,7 +65,8 @@ connection.setMaxInboundFrameBytes(MAX_REQUEST_BYTES);
       return;
     }
     nodeAddress = node.address();
-nodeConnection = forwarder.getNodes().openSplice(node.address(), getCredential(), new NodeHandler());
+    nodeConnection =
+        forwarder.getNodes().openSplice(node.address(), getCredential(), new NodeHandler());
     nodeConnection.limitPartialFrames();
     nodeConnection.send(
         new Hello(
@@ -80,41 +81,48 @@ nodeConnection = forwarder.getNodes().openSplice(node.address(), getCredential()
   @Override
   void handleFrame(int type, ByteReader body) {
     if (type == FrameTypes.FEED_HAND_OFF_REQUEST) {
-  throw new MalformedDataException("frame type %d is only for gateways".formatted(type));
-}
-if (type == FrameTypes.FEED_OPEN && member == null) {
-  member = forwarder.getRelay().addReader(this, relayMemory, hello.targetNodeId(), FeedOpen.decode(copyReader(body)));
-}
-copyFrame(connection, Objects.requireNonNull(nodeConnection), type, body);
-}
+      throw new MalformedDataException("frame type %d is only for gateways".formatted(type));
+    }
+    if (type == FrameTypes.FEED_OPEN && member == null) {
+      member =
+          forwarder
+              .getRelay()
+              .addReader(
+                  this, relayMemory, hello.targetNodeId(), FeedOpen.decode(copyReader(body)));
+    }
+    copyFrame(connection, Objects.requireNonNull(nodeConnection), type, body);
+  }
 
-private static ByteReader copyReader(ByteReader body) {
-  return new ByteReader(body.getArray(), body.getOffset(), body.getRemaining());
-}
+  private static ByteReader copyReader(ByteReader body) {
+    return new ByteReader(body.getArray(), body.getOffset(), body.getRemaining());
+  }
 
-@Override
-public boolean canTakeFrame(int frameBytes) {
-  return connection.isOpen() && connection.isWritable() && hasMemory(frameBytes);
-}
+  @Override
+  public boolean canTakeFrame(int frameBytes) {
+    return connection.isOpen() && connection.isWritable() && hasMemory(frameBytes);
+  }
 
-@Override
-public void sendToReader(Message message) {
-  connection.send(message); relayedFrameNanos = forwarder.getLoop().getNanos(); updateCharge();
-}
+  @Override
+  public void sendToReader(Message message) {
+    connection.send(message);
+    relayedFrameNanos = forwarder.getLoop().getNanos();
+    updateCharge();
+  }
 
-@Override
-public void sendToNode(Message message) {
-  Objects.requireNonNull(nodeConnection).send(message);
-}
+  @Override
+  public void sendToNode(Message message) {
+    Objects.requireNonNull(nodeConnection).send(message);
+  }
 
-@Override
-public Connection openNodeConnection(ConnectionHandler handler) {
-  NodeConnections nodes = forwarder.getNodes();
-  Connection opened = nodes.openSplice(Objects.requireNonNull(nodeAddress), getCredential(), handler);
-  opened.limitPartialFrames();
-  opened.send(nodes.createHello(Role.FEED).withTargetNodeId(hello.targetNodeId()));
-  return opened;
-}
+  @Override
+  public Connection openNodeConnection(ConnectionHandler handler) {
+    NodeConnections nodes = forwarder.getNodes();
+    Connection opened =
+        nodes.openSplice(Objects.requireNonNull(nodeAddress), getCredential(), handler);
+    opened.limitPartialFrames();
+    opened.send(nodes.createHello(Role.FEED).withTargetNodeId(hello.targetNodeId()));
+    return opened;
+  }
 
   @Override
   public void onWritable() {
@@ -126,8 +134,10 @@ public Connection openNodeConnection(ConnectionHandler handler) {
 
   @Override
   void handleEnd() {
-    if (member != null) { member.close(); }
-memory.release(memory.getUsedBytes());
+    if (member != null) {
+      member.close();
+    }
+    memory.release(memory.getUsedBytes());
     if (nodeConnection != null) {
       nodeConnection.close();
     }
@@ -162,10 +172,11 @@ memory.release(memory.getUsedBytes());
         return;
       }
       accepted = true;
-updateCharge();
-if (member != null && (passToMember(member, type, body) || isRedundantHeartbeat(type, body))) {
-  return;
-}
+      updateCharge();
+      if (member != null
+          && (passToMember(member, type, body) || isRedundantHeartbeat(type, body))) {
+        return;
+      }
       if (type == DISCARDED_FRAME || !hasMemory(body.getRemaining())) {
         forwarder.getCounters().increment(GatewayCounters.Event.OVERLOAD_REFUSALS);
         refuse(
@@ -175,29 +186,29 @@ if (member != null && (passToMember(member, type, body) || isRedundantHeartbeat(
         return;
       }
       copyFrame(Objects.requireNonNull(nodeConnection), connection, type, body);
-updateCharge();
-if (member != null && !connection.isWritable()) {
-  member.returnAllToNode(); // The node's revocation of the reader would not be read.
-}
-}
+      updateCharge();
+      if (member != null && !connection.isWritable()) {
+        member.returnAllToNode(); // The node's revocation of the reader would not be read.
+      }
+    }
 
-/** The node takes the reader for idle, while it may be getting shared frames. */
-private boolean isRedundantHeartbeat(int type, ByteReader body) {
-  return type == FrameTypes.FEED_CHANGES
-      && copyReader(body).readVarInt() == 0
-      && forwarder.getLoop().getNanos() - relayedFrameNanos < MAX_REDUNDANT_HEARTBEAT_NANOS;
-}
+    /** The node takes the reader for idle, while it may be getting shared frames. */
+    private boolean isRedundantHeartbeat(int type, ByteReader body) {
+      return type == FrameTypes.FEED_CHANGES
+          && copyReader(body).readVarInt() == 0
+          && forwarder.getLoop().getNanos() - relayedFrameNanos < MAX_REDUNDANT_HEARTBEAT_NANOS;
+    }
 
-/** Returns whether the frame is for the relay alone. */
-private static boolean passToMember(FeedMember recipient, int type, ByteReader body) {
-  recipient.recordNodeFrame();
-  if (type == FrameTypes.FEED_NOTICE) {
-    recipient.recordNotice(FeedNotice.decode(copyReader(body)));
-  } else if (type == FrameTypes.FEED_HAND_OFF) {
-    recipient.acceptHandOff(FeedHandOff.decode(body));
-  }
-  return type == FrameTypes.FEED_HAND_OFF;
-}
+    /** Returns whether the frame is for the relay alone. */
+    private static boolean passToMember(FeedMember recipient, int type, ByteReader body) {
+      recipient.recordNodeFrame();
+      if (type == FrameTypes.FEED_NOTICE) {
+        recipient.recordNotice(FeedNotice.decode(copyReader(body)));
+      } else if (type == FrameTypes.FEED_HAND_OFF) {
+        recipient.acceptHandOff(FeedHandOff.decode(body));
+      }
+      return type == FrameTypes.FEED_HAND_OFF;
+    }
 
     @Override
     public void onWritable() {

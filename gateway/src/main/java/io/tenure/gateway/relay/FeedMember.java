@@ -1,6 +1,5 @@
 package io.tenure.gateway.relay;
 
-import java.util.Objects;
 import io.tenure.core.admission.MemoryAccount;
 import io.tenure.protocol.feed.FeedHandOff;
 import io.tenure.protocol.feed.FeedHandOffRequest;
@@ -11,6 +10,7 @@ import io.tenure.protocol.log.LogPosition;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** One reader of a {@link SharedFeed}, with the partitions that the node has handed off. */
 public final class FeedMember {

@@ -4,7 +4,6 @@ import io.tenure.core.admission.MemoryAccount;
 import io.tenure.protocol.feed.FeedFilter;
 import io.tenure.protocol.feed.FeedOpen;
 import io.tenure.runtime.ByteWriter;
-
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,8 +18,6 @@ import java.util.Map;
 public final class FeedRelay {
   private record Key(int nodeId, FeedFilter filter) {}
 
-  
-
   /** The account of the recent frames of all shared streams. */
   final MemoryAccount memory;
 
@@ -30,8 +27,8 @@ public final class FeedRelay {
   private final Runnable relayedFrameCounter;
 
   /** {@code relayedFrameCounter} runs for each frame that a reader gets from a shared stream. */
-  public FeedRelay( MemoryAccount memory, Runnable relayedFrameCounter) {
-    
+  public FeedRelay(MemoryAccount memory, Runnable relayedFrameCounter) {
+
     this.memory = memory;
     this.relayedFrameCounter = relayedFrameCounter;
   }

@@ -24,13 +24,18 @@ public record WireSupport(int minVersion, int maxVersion, long features) {
   public static final long CHANNEL_START = 1L << 7;
 
   /** The feature of a node that hands caught-up feed subscriptions to a gateway. */
-public static final long FEED_HAND_OFF = 1L << 12;
+  public static final long FEED_HAND_OFF = 1L << 12;
 
-public static final WireSupport CURRENT =
+  public static final WireSupport CURRENT =
       new WireSupport(
           2,
           2,
-          THREAD_HEARTBEATS | COMMIT_NOTICES | SHARED_CONNECTION | GRANT_QUERIES | CHANNEL_START | FEED_HAND_OFF);
+          THREAD_HEARTBEATS
+              | COMMIT_NOTICES
+              | SHARED_CONNECTION
+              | GRANT_QUERIES
+              | CHANNEL_START
+              | FEED_HAND_OFF);
 
   /** Returns the highest version and the features that both ends support, or null. */
   public @Nullable WireSupport negotiateWith(WireSupport peer) {

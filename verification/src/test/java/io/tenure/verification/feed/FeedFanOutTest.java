@@ -354,26 +354,31 @@ class FeedFanOutTest {
   }
 
   @Test
-void readsTheLogOnceForReadersOfDifferentPrefixes() {
-  FeedCursor start;
-  try (FeedReader reader = cluster.await(cluster.connectClient().openFeedAsync(FeedOptions.fromLatest()))) {
-    start = reader.cursor();
+  void readsTheLogOnceForReadersOfDifferentPrefixes() {
+    FeedCursor start;
+    try (FeedReader reader =
+        cluster.await(cluster.connectClient().openFeedAsync(FeedOptions.fromLatest()))) {
+      start = reader.cursor();
+    }
+    node.readLatency = Duration.ofMillis(20);
+    IntStream.range(0, 2_000).forEach(i -> cluster.commitPut(0, i % 10 + "/key", 10_000));
+    List<FeedConsumer> consumers =
+        IntStream.range(0, 10)
+            .mapToObj(i -> cluster.startConsumer(FeedOptions.from(start).prefix(i + "/")))
+            .toList();
+    cluster.runForMillis(10_000);
+    for (int i = 0; i < consumers.size(); i++) {
+      String key = i + "/key";
+      assertThat(consumers.get(i).getChangePositions())
+          .isEqualTo(
+              cluster.getChangePositions(effect -> FakeCluster.toText(effect.key()).equals(key)));
+    }
+    // One reader alone needs 38 reads.
+    assertThat(getCount(Event.FEED_BACKLOG_READS)).isLessThan(60);
   }
-  node.readLatency = Duration.ofMillis(20);
-  IntStream.range(0, 2_000).forEach(i -> cluster.commitPut(0, i % 10 + "/key", 10_000));
-  List<FeedConsumer> consumers =
-      IntStream.range(0, 10).mapToObj(i -> cluster.startConsumer(FeedOptions.from(start).prefix(i + "/"))).toList();
-  cluster.runForMillis(10_000);
-  for (int i = 0; i < consumers.size(); i++) {
-    String key = i + "/key";
-    assertThat(consumers.get(i).getChangePositions())
-        .isEqualTo(cluster.getChangePositions(effect -> FakeCluster.toText(effect.key()).equals(key)));
-  }
-  // One reader alone needs 38 reads.
-  assertThat(getCount(Event.FEED_BACKLOG_READS)).isLessThan(60);
-}
 
-@Test void mergesReadersThatAreFurtherApartThanTheCache() {
+  @Test
+  void mergesReadersThatAreFurtherApartThanTheCache() {
     FakeCluster small = new FakeCluster(1, 1, 96 << 20, /* diskBytesPerSecond= */ 8 << 20);
     List<FeedConsumer> consumers = new ArrayList<>();
     List<FeedCursor> cursors = new ArrayList<>();

@@ -20,7 +20,6 @@ import io.tenure.runtime.Message;
 import io.tenure.simulation.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A node's part of the hand-off, with the test in the place of a gateway. */
@@ -32,8 +31,7 @@ class FeedHandOffTest implements ConnectionHandler {
   private final List<FeedHandOff> handOffs = new ArrayList<>();
   private Connection connection;
 
-  @BeforeEach
-  void openStream() {
+  FeedHandOffTest() {
     cluster.commitPut(0, "key", 1);
     gateway
         .getEventLoop()

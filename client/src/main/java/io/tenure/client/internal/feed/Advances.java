@@ -1,7 +1,6 @@
 package io.tenure.client.internal.feed;
 
 import io.tenure.protocol.feed.IndexRange;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

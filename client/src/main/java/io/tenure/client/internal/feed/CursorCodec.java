@@ -8,7 +8,6 @@ import io.tenure.runtime.Checksums;
 import io.tenure.runtime.MalformedDataException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -31,13 +30,14 @@ final class CursorCodec {
   private static final int VERSION_1_FLAG_BITS = 2;
 
   private static final int EXPECTED_HEADER_BYTES = 64;
-private static final int EXPECTED_POSITION_BYTES = 6;
+  private static final int EXPECTED_POSITION_BYTES = 6;
 
-private CursorCodec() {}
+  private CursorCodec() {}
 
   static byte[] encodeCursor(PositionCursor cursor) {
-    ByteWriter writer = new ByteWriter(EXPECTED_HEADER_BYTES + EXPECTED_POSITION_BYTES * cursor.getSlotCount());
-int version = selectVersion(cursor);
+    ByteWriter writer =
+        new ByteWriter(EXPECTED_HEADER_BYTES + EXPECTED_POSITION_BYTES * cursor.getSlotCount());
+    int version = selectVersion(cursor);
     writer.writeByte(version);
     writer.writeUuid(cursor.getClusterId());
     writer.writeVarInt(cursor.getPartitionCount());
@@ -54,62 +54,64 @@ int version = selectVersion(cursor);
       writer.writeList(filter.alternatives(), (prefix, target) -> target.writeString(prefix));
     }
     int previousPartition = -1;
-long previousIndex = 0;
-for (int slot = 0; slot < cursor.getSlotCount(); slot++) {
-  Position position = cursor.getPositionAt(slot);
-  if (omitsUnread && slot > 0 && position.equals(Position.UNREAD)) {
-    continue;
-  }
-  int partition = cursor.getPartitionAt(slot);
-  writePosition(writer, position, partition - previousPartition - 1, previousIndex, version);
-  if (version >= COVERED_ROWS_VERSION) {
-    writeCoveredRows(writer, position, version);
-  }
-  previousPartition = partition;
-  previousIndex = position.index();
-}
+    long previousIndex = 0;
+    for (int slot = 0; slot < cursor.getSlotCount(); slot++) {
+      Position position = cursor.getPositionAt(slot);
+      if (omitsUnread && slot > 0 && position.equals(Position.UNREAD)) {
+        continue;
+      }
+      int partition = cursor.getPartitionAt(slot);
+      writePosition(writer, position, partition - previousPartition - 1, previousIndex, version);
+      if (version >= COVERED_ROWS_VERSION) {
+        writeCoveredRows(writer, position, version);
+      }
+      previousPartition = partition;
+      previousIndex = position.index();
+    }
 
-writer.writeInt(Checksums.computeChecksum(writer.getArray(), 0, writer.getSize()));
+    writer.writeInt(Checksums.computeChecksum(writer.getArray(), 0, writer.getSize()));
     return writer.toByteArray();
   }
 
   private static int selectVersion(PositionCursor cursor) {
-int version = cursor.getFilter().alternatives().isEmpty() ? FORMAT_VERSION : SEVERAL_PREFIXES_VERSION;
-for (int slot = 0; slot < cursor.getSlotCount(); slot++) {
-  Position position = cursor.getPositionAt(slot);
-  if (isInsideSharedLock(position)) {
-    return SHARED_GRANTS_VERSION;
-  } else if (hasCoveredRows(position)) {
-    version = COVERED_ROWS_VERSION;
+    int version =
+        cursor.getFilter().alternatives().isEmpty() ? FORMAT_VERSION : SEVERAL_PREFIXES_VERSION;
+    for (int slot = 0; slot < cursor.getSlotCount(); slot++) {
+      Position position = cursor.getPositionAt(slot);
+      if (isInsideSharedLock(position)) {
+        return SHARED_GRANTS_VERSION;
+      } else if (hasCoveredRows(position)) {
+        version = COVERED_ROWS_VERSION;
+      }
+    }
+    return version;
   }
-}
-return version;
-}
 
-private static boolean isInsideSharedLock(Position position) {
-return position.snapshotBound() != null
+  private static boolean isInsideSharedLock(Position position) {
+    return position.snapshotBound() != null
         && (hasToken(position.snapshotBound())
             || position.getCoveredRanges().stream().anyMatch(range -> hasToken(range.lastRow())));
-}
+  }
 
-private static boolean hasToken(@Nullable SnapshotBound bound) {
+  private static boolean hasToken(@Nullable SnapshotBound bound) {
     return bound != null && bound.lastToken() != SnapshotBound.WHOLE_NAME;
   }
 
   /**
- * The unread positions after the first are omitted if they are the majority of a cursor of all
- * partitions, as under a hash-tagged prefix.
- */
-private static boolean omitsUnreadPositions(PositionCursor cursor) {
-  int unreadCount = 0;
-  for (int slot = 0; slot < cursor.getSlotCount(); slot++) {
-    Position position = cursor.getPositionAt(slot);
-    unreadCount += position.index() == 0 && position.equals(Position.UNREAD) ? 1 : 0;
+   * The unread positions after the first are omitted if they are the majority of a cursor of all
+   * partitions, as under a hash-tagged prefix.
+   */
+  private static boolean omitsUnreadPositions(PositionCursor cursor) {
+    int unreadCount = 0;
+    for (int slot = 0; slot < cursor.getSlotCount(); slot++) {
+      Position position = cursor.getPositionAt(slot);
+      unreadCount += position.index() == 0 && position.equals(Position.UNREAD) ? 1 : 0;
+    }
+    return cursor.getSlotCount() == cursor.getPartitionCount()
+        && unreadCount > cursor.getSlotCount() / 2;
   }
-  return cursor.getSlotCount() == cursor.getPartitionCount() && unreadCount > cursor.getSlotCount() / 2;
-}
 
-/** The index is a difference, because a restore or a recovery raises all partitions alike. */
+  /** The index is a difference, because a restore or a recovery raises all partitions alike. */
   private static void writePosition(
       ByteWriter writer, Position position, int skippedCount, long previousIndex, int version) {
     SnapshotBound bound = position.snapshotBound();
@@ -151,7 +153,8 @@ private static boolean omitsUnreadPositions(PositionCursor cursor) {
         locksComplete, lastName, lastToken == 0 ? SnapshotBound.WHOLE_NAME : lastToken);
   }
 
-  private static boolean hasCoveredRows(Position position) { return position.pendingRowHashes() != null || !position.getCoveredRanges().isEmpty();
+  private static boolean hasCoveredRows(Position position) {
+    return position.pendingRowHashes() != null || !position.getCoveredRanges().isEmpty();
   }
 
   private static void writeCoveredRows(ByteWriter writer, Position position, int version) {

@@ -1,8 +1,7 @@
 package io.tenure.client.internal.feed;
 
-import java.util.ArrayList;
 import io.tenure.protocol.feed.FeedFilter;
-import java.util.BitSet;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -57,14 +56,14 @@ final class LazyCursor {
     PositionCursor cursor = collapsed;
     if (cursor == null) {
       List<Advances> newestFirst = new ArrayList<>();
-for (LazyCursor link = this; link != null; link = link.previous) {
-  for (int index = link.advances.size() - 1; index >= 0; index--) {
-    newestFirst.add(link.advances.get(index));
-  }
-}
-cursor = base.applyAdvances(newestFirst);
+      for (LazyCursor link = this; link != null; link = link.previous) {
+        for (int index = link.advances.size() - 1; index >= 0; index--) {
+          newestFirst.add(link.advances.get(index));
+        }
+      }
+      cursor = base.applyAdvances(newestFirst);
 
-collapsed = cursor;
+      collapsed = cursor;
     }
     return cursor;
   }

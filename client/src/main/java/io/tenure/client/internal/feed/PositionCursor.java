@@ -1,6 +1,5 @@
 package io.tenure.client.internal.feed;
 
-import java.util.BitSet;
 import io.tenure.client.FeedCursor;
 import io.tenure.client.internal.call.ClientEngine;
 import io.tenure.client.internal.support.Errors;
@@ -9,11 +8,11 @@ import io.tenure.protocol.Limits;
 import io.tenure.protocol.feed.FeedFilter;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The implementation of {@link FeedCursor}. */
@@ -24,46 +23,51 @@ public final class PositionCursor implements FeedCursor {
   private final FeedFilter filter;
 
   private final int partitionCount;
+
   /** Only the covered partitions, ascending, so that the cursor of a shard or a watch is cheap. */
-private final int[] partitions;
+  private final int[] partitions;
 
-/** The position of each of {@link #partitions}. */
-private final Position[] positions;
+  /** The position of each of {@link #partitions}. */
+  private final Position[] positions;
 
-private final boolean keepsVersion1Ids;
+  private final boolean keepsVersion1Ids;
 
   PositionCursor(UUID clusterId, FeedFilter filter, @Nullable Position[] positions) {
     this(clusterId, filter, positions, /* keepsVersion1Ids= */ false);
   }
 
   /** {@code positionsByPartition} is null where the cursor does not cover the partition. */
-PositionCursor(UUID clusterId, FeedFilter filter, @Nullable Position[] positionsByPartition, boolean keepsVersion1Ids) {
-  this.keepsVersion1Ids = keepsVersion1Ids;
-  this.filter = filter;
-  this.clusterId = clusterId;
-  this.partitionCount = positionsByPartition.length;
-  BitSet covered = new BitSet();
-for (int partition = 0; partition < partitionCount; partition++) {
-  if (positionsByPartition[partition] != null) {
-    covered.set(partition);
+  PositionCursor(
+      UUID clusterId,
+      FeedFilter filter,
+      @Nullable Position[] positionsByPartition,
+      boolean keepsVersion1Ids) {
+    this.keepsVersion1Ids = keepsVersion1Ids;
+    this.filter = filter;
+    this.clusterId = clusterId;
+    this.partitionCount = positionsByPartition.length;
+    BitSet covered = new BitSet();
+    for (int partition = 0; partition < partitionCount; partition++) {
+      if (positionsByPartition[partition] != null) {
+        covered.set(partition);
+      }
+    }
+    this.partitions = covered.stream().toArray();
+
+    this.positions = new Position[partitions.length];
+    Arrays.setAll(positions, slot -> positionsByPartition[partitions[slot]]);
   }
-}
-this.partitions = covered.stream().toArray();
 
-this.positions = new Position[partitions.length];
-  Arrays.setAll(positions, slot -> positionsByPartition[partitions[slot]]);
-}
+  private PositionCursor(PositionCursor template, int[] partitions, Position[] positions) {
+    this.keepsVersion1Ids = template.keepsVersion1Ids;
+    this.filter = template.filter;
+    this.clusterId = template.clusterId;
+    this.partitionCount = template.partitionCount;
+    this.partitions = partitions;
+    this.positions = positions;
+  }
 
-private PositionCursor(PositionCursor template, int[] partitions, Position[] positions) {
-  this.keepsVersion1Ids = template.keepsVersion1Ids;
-  this.filter = template.filter;
-  this.clusterId = template.clusterId;
-  this.partitionCount = template.partitionCount;
-  this.partitions = partitions;
-  this.positions = positions;
-}
-
-/** Returns a cursor at the start of the first partition, in place of an unreadable one. */
+  /** Returns a cursor at the start of the first partition, in place of an unreadable one. */
   public static PositionCursor createPlaceholder(UUID clusterId, int partitionCount) {
     @Nullable Position[] positions = new Position[partitionCount];
     positions[0] = Position.UNREAD;
@@ -100,7 +104,9 @@ private PositionCursor(PositionCursor template, int[] partitions, Position[] pos
     return Arrays.stream(positions)
         .allMatch(
             position ->
-                position.isResolved() && position.nextOrdinal() == 0 && position.snapshotBound() == null);
+                position.isResolved()
+                    && position.nextOrdinal() == 0
+                    && position.snapshotBound() == null);
   }
 
   /** Returns the highest index that this cursor has passed in any partition. */
@@ -134,46 +140,48 @@ private PositionCursor(PositionCursor template, int[] partitions, Position[] pos
   }
 
   /** Returns the number of covered partitions, whose slots are in ascending order of partitions. */
-int getSlotCount() {
-  return positions.length;
-}
-
-int getPartitionAt(int slot) {
-  return partitions[slot];
-}
-
-Position getPositionAt(int slot) {
-  return positions[slot];
-}
-
-/** Returns a negative number if {@code partition} is not covered. */
-private int findSlot(int partition) {
-  return partitions.length == partitionCount ? partition : Arrays.binarySearch(partitions, partition);
-}
-
-private @Nullable Position findPosition(int partition) {
-  int slot = findSlot(partition);
-  return slot >= 0 ? positions[slot] : null;
-}
-
-/** Returns this cursor after the advances of covered partitions in {@code newestFirst}. */
-PositionCursor applyAdvances(List<Advances> newestFirst) {
-  Position[] advanced = positions.clone();
-  BitSet advancedSlots = new BitSet(positions.length);
-  for (Advances advances : newestFirst) {
-    for (int index = advances.getSize() - 1; index >= 0; index--) {
-      int slot = findSlot(advances.getPartition(index));
-      if (!advancedSlots.get(slot)) {
-        advancedSlots.set(slot);
-        advanced[slot] = advances.getEnd(index);
-      }
-    }
+  int getSlotCount() {
+    return positions.length;
   }
 
-return new PositionCursor(this, partitions, advanced);
-}
+  int getPartitionAt(int slot) {
+    return partitions[slot];
+  }
 
-/**
+  Position getPositionAt(int slot) {
+    return positions[slot];
+  }
+
+  /** Returns a negative number if {@code partition} is not covered. */
+  private int findSlot(int partition) {
+    return partitions.length == partitionCount
+        ? partition
+        : Arrays.binarySearch(partitions, partition);
+  }
+
+  private @Nullable Position findPosition(int partition) {
+    int slot = findSlot(partition);
+    return slot >= 0 ? positions[slot] : null;
+  }
+
+  /** Returns this cursor after the advances of covered partitions in {@code newestFirst}. */
+  PositionCursor applyAdvances(List<Advances> newestFirst) {
+    Position[] advanced = positions.clone();
+    BitSet advancedSlots = new BitSet(positions.length);
+    for (Advances advances : newestFirst) {
+      for (int index = advances.getSize() - 1; index >= 0; index--) {
+        int slot = findSlot(advances.getPartition(index));
+        if (!advancedSlots.get(slot)) {
+          advancedSlots.set(slot);
+          advanced[slot] = advances.getEnd(index);
+        }
+      }
+    }
+
+    return new PositionCursor(this, partitions, advanced);
+  }
+
+  /**
    * Returns the covered partitions that can have changes for the filter. The others are never read.
    */
   List<Integer> listReadPartitions() {
@@ -205,31 +213,34 @@ return new PositionCursor(this, partitions, advanced);
 
   @Nullable Position[] copyPositions() {
     Position[] all = new Position[partitionCount];
-    for (int slot = 0; slot < positions.length; slot++) { all[partitions[slot]] = positions[slot]; }
+    for (int slot = 0; slot < positions.length; slot++) {
+      all[partitions[slot]] = positions[slot];
+    }
     return all;
   }
 
   @Override
   public List<Integer> partitions() {
     return Arrays.stream(partitions).boxed().toList();
-}
+  }
 
-@Override
-  public PositionCursor selectPartitions(Collection<Integer> selection) { if (selection.isEmpty()) {
+  @Override
+  public PositionCursor selectPartitions(Collection<Integer> selection) {
+    if (selection.isEmpty()) {
       throw new IllegalArgumentException("partitions is empty; name at least one partition");
     }
     BitSet selected = new BitSet(partitionCount);
-for (int partition : selection) {
-  Limits.checkRange("partition", partition, 0, partitionCount - 1L);
-  selected.set(partition);
-}
-int[] selectedPartitions = selected.stream().toArray();
-Position[] selectedPositions = new Position[selectedPartitions.length];
-Arrays.setAll(selectedPositions, slot -> getPosition(selectedPartitions[slot]));
-return new PositionCursor(this, selectedPartitions, selectedPositions);
-}
+    for (int partition : selection) {
+      Limits.checkRange("partition", partition, 0, partitionCount - 1L);
+      selected.set(partition);
+    }
+    int[] selectedPartitions = selected.stream().toArray();
+    Position[] selectedPositions = new Position[selectedPartitions.length];
+    Arrays.setAll(selectedPositions, slot -> getPosition(selectedPartitions[slot]));
+    return new PositionCursor(this, selectedPartitions, selectedPositions);
+  }
 
-/**
+  /**
    * Returns the partitions in which this cursor is beyond {@code other}, which must cover them all.
    */
   public List<Integer> listAdvancedPartitions(FeedCursor other) {
@@ -271,7 +282,7 @@ return new PositionCursor(this, selectedPartitions, selectedPositions);
       mergedFilter = commonFilter;
       keepsVersion1Ids |= part.keepsVersion1Ids;
       for (int slot = 0; slot < part.positions.length; slot++) {
-int partition = part.partitions[slot];
+        int partition = part.partitions[slot];
         if (merged[partition] != null) {
           throw new IllegalArgumentException("two cursors cover partition " + partition);
         }

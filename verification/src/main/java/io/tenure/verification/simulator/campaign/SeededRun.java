@@ -1,11 +1,11 @@
 package io.tenure.verification.simulator.campaign;
 
-import io.tenure.protocol.FrameTypes;
 import io.tenure.core.Counters;
 import io.tenure.core.NodeSettings;
 import io.tenure.history.History;
 import io.tenure.history.check.CheckResult;
 import io.tenure.history.check.HistoryChecks;
+import io.tenure.protocol.FrameTypes;
 import io.tenure.simulation.Simulation;
 import io.tenure.verification.simulator.ClusterObserver;
 import io.tenure.verification.simulator.SimulatedCluster;
@@ -155,13 +155,16 @@ public final class SeededRun {
     cluster
         .getFrameRules()
         .addListener(new TrafficIsBounded(cluster, MAX_FRAMES_PER_SECOND)::countFrame);
-    cluster.getFrameRules().addListener(frame -> {
-  if (frame.type() == FrameTypes.FEED_HAND_OFF) {
-    cluster.getCoverage().increment("gateway.feed_hand_offs");
-  }
-});
-cluster.start();
-Workload workload = new Workload(cluster, plan.workload());
+    cluster
+        .getFrameRules()
+        .addListener(
+            frame -> {
+              if (frame.type() == FrameTypes.FEED_HAND_OFF) {
+                cluster.getCoverage().increment("gateway.feed_hand_offs");
+              }
+            });
+    cluster.start();
+    Workload workload = new Workload(cluster, plan.workload());
     workload.start();
     FaultInjector faults = new FaultInjector(cluster, workload, plan.faults());
     if (plan.degradedPhase().isPositive()) {

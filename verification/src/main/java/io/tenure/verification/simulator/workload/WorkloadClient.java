@@ -46,7 +46,7 @@ final class WorkloadClient {
         && Objects.requireNonNull(watchActor).isCaughtUp();
   }
 
-void recordCaughtUp() {
+  void recordCaughtUp() {
     feedActors.forEach(FeedActor::recordCaughtUp);
   }
 
@@ -131,18 +131,22 @@ void recordCaughtUp() {
   }
 
   /** With gateways there are several, so that some share a filter and thereby a stream. */
-private void startFeedActors() {
-  List<FeedActor> earlierActors = List.copyOf(feedActors);
-  feedActors.clear();
-  int actorCount = context.cluster.getGateways().isEmpty() ? 1 : 2;
-  for (int index = 0; index < actorCount; index++) {
-    feedActors.add(new FeedActor(context, host, /* watcher= */ false,
-        earlierActors.isEmpty() ? null : earlierActors.get(index).getSavedProgress()));
+  private void startFeedActors() {
+    List<FeedActor> earlierActors = List.copyOf(feedActors);
+    feedActors.clear();
+    int actorCount = context.cluster.getGateways().isEmpty() ? 1 : 2;
+    for (int index = 0; index < actorCount; index++) {
+      feedActors.add(
+          new FeedActor(
+              context,
+              host,
+              /* watcher= */ false,
+              earlierActors.isEmpty() ? null : earlierActors.get(index).getSavedProgress()));
+    }
+    feedActors.forEach(FeedActor::scheduleStep);
   }
-  feedActors.forEach(FeedActor::scheduleStep);
-}
 
-private void startActors() {
+  private void startActors() {
     writers.add(new KeyActor(context, host));
     writers.add(new JobActor(context, host));
     writers.add(
@@ -192,7 +196,7 @@ private void startActors() {
     writers.forEach(Actor::scheduleStep);
     startFeedActors();
 
-watchActor =
+    watchActor =
         new FeedActor(
             context,
             host,

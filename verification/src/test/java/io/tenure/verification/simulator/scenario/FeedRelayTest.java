@@ -89,14 +89,16 @@ class FeedRelayTest {
     assertDelivered(even, writtenKeys.stream().filter(key -> key.startsWith("even/")).toList());
     assertDelivered(odd, writtenKeys.stream().filter(key -> key.startsWith("odd/")).toList());
     assertDelivered(
-        List.of(partial), writtenKeys.stream().filter(key -> cluster.getPartition(key) < 2).toList());
+        List.of(partial),
+        writtenKeys.stream().filter(key -> cluster.getPartition(key) < 2).toList());
   }
 
   @Test
   void joinsReadersFromTheirBacklogDuringWrites() {
     List<Reader> readers = new ArrayList<>();
     for (int count = 0; count < 5; count++) {
-      readers.add(startReader(count % 2 == 0 ? FeedOptions.fromEarliest() : FeedOptions.fromSnapshot()));
+      readers.add(
+          startReader(count % 2 == 0 ? FeedOptions.fromEarliest() : FeedOptions.fromSnapshot()));
       putKeys(40, 100);
     }
 

@@ -20,14 +20,42 @@ final class GatewayVariants {
                 "GatewayRulesTest.refusesOnlyTheWorkerThatDoesNotRead")
             .replaceSource(
                 "gateway.forward.WorkerSession", "if (memory.canCharge(byteCount))", "if (true)"),
-        new BrokenVariant("A shared feed serves a position before its recent frames", "verification.feed.FeedRelayRulesTest.returnsReaderThatPrecedesTheRecentFrames").replaceSource("gateway.relay.SharedFeed", "lastRecord.index() >= source.firstRecord.index()", "true"),
-new BrokenVariant("A shared feed trusts a reader's history", "verification.feed.FeedRelayRulesTest.returnsReaderWhoseLastRecordIsOfAnotherEpoch").replaceSource("gateway.relay.FeedMember", "if (!position.verified)", "if (false)"),
-new BrokenVariant("A shared feed replays an ended subscription", "verification.feed.FeedRelayRulesTest.replaysNoFrameOfAnEndedSubscription").replaceSource("gateway.relay.FeedMember", "!position.source.equals(source)", "false"),
-new BrokenVariant("A silent shared feed looks current", "FeedRelayTest.servesReadersWhileOnlyTheSharedStreamIsSilent").replaceSource("gateway.relay.SharedFeed", "ready ? MAX_SILENT_TICKS : MAX_HANDSHAKE_TICKS", "MAX_HANDSHAKE_TICKS"),
-new BrokenVariant("A shared feed serves a reader that the node cannot revoke", "verification.feed.FeedRelayRulesTest.servesNoReaderWhoseRevocationCouldNotArrive").replaceSource("gateway.relay.FeedMember", "++silentTicks > MAX_SILENT_TICKS", "false"),
-new BrokenVariant("A node hands off a reader inside a record that it lacks", "verification.feed.FeedHandOffTest.keepsReaderInsideARecordThatTheReplicaLacks").replaceSource("core.feed.HandOffs", "group.sentIndex >= subscription.seenIndex", "true"),
-new BrokenVariant("A node hands off a stream with queued frames", "verification.feed.FeedHandOffTest.answersOnlyOnceTheStreamIsDrained").replaceSource("core.feed.HandOffs", "stream.isDrained()", "true"),
-new BrokenVariant(
+        new BrokenVariant(
+                "A shared feed serves a position before its recent frames",
+                "verification.feed.FeedRelayRulesTest.returnsReaderThatPrecedesTheRecentFrames")
+            .replaceSource(
+                "gateway.relay.SharedFeed",
+                "lastRecord.index() >= source.firstRecord.index()",
+                "true"),
+        new BrokenVariant(
+                "A shared feed trusts a reader's history",
+                "verification.feed.FeedRelayRulesTest.returnsReaderWhoseLastRecordIsOfAnotherEpoch")
+            .replaceSource("gateway.relay.FeedMember", "if (!position.verified)", "if (false)"),
+        new BrokenVariant(
+                "A shared feed replays an ended subscription",
+                "verification.feed.FeedRelayRulesTest.replaysNoFrameOfAnEndedSubscription")
+            .replaceSource("gateway.relay.FeedMember", "!position.source.equals(source)", "false"),
+        new BrokenVariant(
+                "A silent shared feed looks current",
+                "FeedRelayTest.servesReadersWhileOnlyTheSharedStreamIsSilent")
+            .replaceSource(
+                "gateway.relay.SharedFeed",
+                "ready ? MAX_SILENT_TICKS : MAX_HANDSHAKE_TICKS",
+                "MAX_HANDSHAKE_TICKS"),
+        new BrokenVariant(
+                "A shared feed serves a reader that the node cannot revoke",
+                "verification.feed.FeedRelayRulesTest.servesNoReaderWhoseRevocationCouldNotArrive")
+            .replaceSource("gateway.relay.FeedMember", "++silentTicks > MAX_SILENT_TICKS", "false"),
+        new BrokenVariant(
+                "A node hands off a reader inside a record that it lacks",
+                "verification.feed.FeedHandOffTest.keepsReaderInsideARecordThatTheReplicaLacks")
+            .replaceSource(
+                "core.feed.HandOffs", "group.sentIndex >= subscription.seenIndex", "true"),
+        new BrokenVariant(
+                "A node hands off a stream with queued frames",
+                "verification.feed.FeedHandOffTest.answersOnlyOnceTheStreamIsDrained")
+            .replaceSource("core.feed.HandOffs", "stream.isDrained()", "true"),
+        new BrokenVariant(
                 "A shared watch serves an earlier position",
                 "GatewayWatchTest.missesNoChangeAfterAnOldCursor")
             .replaceSource(
