@@ -256,8 +256,18 @@ final class UploadSession implements ConnectionHandler {
         request.partition(),
         Math.min(request.toIndex(), historyToIndex),
         CHUNK_BYTES,
-        records ->
-            sendChunk(new TransferChunk(position, new byte[0], records, /* continued= */ false)));
+        records -> {
+          if (records.isEmpty()
+              && map.getMode().site().isStandby()
+              && replica.getPrimary() != null
+              && replica.getTransfer().isRepairingHistory()) {
+            // The records are on their way from the active site. After an empty chunk, the follower
+            // would ask again only at growing intervals.
+            close();
+          } else {
+            sendChunk(new TransferChunk(position, new byte[0], records, /* continued= */ false));
+          }
+        });
   }
 
   private void sendChunk(TransferChunk chunk) {

@@ -26,6 +26,8 @@ import org.junit.jupiter.api.Test;
 
 /** S1 and S2: what a standby appends, and when it can be promoted. */
 class SiteCopyTest {
+  private static final int LONG_LOG_KEY_COUNT = 10_500;
+
   @Test
   void copiesEachRecordWithinTheLinkDelayAndOneTick() {
     SiteScenario sites = SiteScenario.startSites();
@@ -37,17 +39,9 @@ class SiteCopyTest {
 
   @Test
   void copiesTheHistoryBeforeItsSnapshot() {
-    SiteScenario sites = new SiteScenario(spec -> spec.nodeSettings.journalSegmentBytes = 1 << 20);
+    SiteScenario sites = createLongLog();
     FeedCursor start =
         sites.cluster.awaitResult(sites.client.openFeedAsync(FeedOptions.fromEarliest())).cursor();
-    int keyCount = 10_500;
-    for (int first = 0; first < keyCount; first += 500) {
-      sites.cluster.awaitResult(
-          CompletableFuture.allOf(
-              IntStream.range(first, first + 500)
-                  .mapToObj(i -> sites.client.putAsync(sites.createKey(0, "key/" + i), "value"))
-                  .toArray(CompletableFuture<?>[]::new)));
-    }
     sites.startStandby();
     assertThat(sites.pair.getStandby().getCount(Counters.Event.SNAPSHOTS_INSTALLED)).isEqualTo(3);
 
@@ -56,7 +50,39 @@ class SiteCopyTest {
     assertThat(sites.pair.getActive().getPrimary(0).getFirstRetainedIndex(0)).isEqualTo(1);
     FeedReader reader =
         sites.cluster.awaitResult(sites.client.openFeedAsync(FeedOptions.from(start)));
-    assertThat(sites.readKeys(reader, keyCount)).hasSize(keyCount).doesNotHaveDuplicates();
+    assertThat(sites.readKeys(reader, LONG_LOG_KEY_COUNT))
+        .hasSize(LONG_LOG_KEY_COUNT)
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void passesHistoryToFollowersSoonAfterItArrives() {
+    SiteScenario sites = createLongLog();
+    sites.pair.startStandby();
+    SimulatedCluster standby = sites.pair.getStandby();
+    sites.cluster.runUntil(() -> standby.getCount(Counters.Event.SNAPSHOTS_INSTALLED) > 0);
+    sites.blockCopy(0);
+    sites.cluster.runFor(Duration.ofSeconds(8));
+
+    sites.cluster.healNetwork();
+
+    sites.cluster.runUntil(() -> standby.getPrimary(0).getFirstRetainedIndex(0) == 1);
+    sites.cluster.runUntil(
+        () -> standby.getNodes().stream().allMatch(node -> node.getFirstRetainedIndex(0) == 1),
+        Duration.ofSeconds(3));
+  }
+
+  /** Writes so many records to partition 0 that a standby starts from a snapshot. */
+  private static SiteScenario createLongLog() {
+    SiteScenario sites = new SiteScenario(spec -> spec.nodeSettings.journalSegmentBytes = 1 << 20);
+    for (int first = 0; first < LONG_LOG_KEY_COUNT; first += 500) {
+      sites.cluster.awaitResult(
+          CompletableFuture.allOf(
+              IntStream.range(first, first + 500)
+                  .mapToObj(i -> sites.client.putAsync(sites.createKey(0, "key/" + i), "value"))
+                  .toArray(CompletableFuture<?>[]::new)));
+    }
+    return sites;
   }
 
   @Test
