@@ -19,3 +19,16 @@ So every record has the exact cursor after it. Computing one takes time in the p
 
 Connect 4.4 saves no offset without a record. Without heartbeats, a connector that starts at `latest` and fails before a shard's first change would start later, and skip changes. And a selective filter's cursor would expire.
 A first design skipped the heartbeat of a shard that had a record. A transformation may have dropped that record, so each shard that advanced gets one.
+
+## Measured
+
+`bench/kafka --faults` on 14 cores of a shared machine, with 4,096 partitions and two tasks, one run each:
+
+| Version | Load | Delivered | Lag p50 |
+| --- | --- | --- | --- |
+| Connect's `SourceRecord` | 45,000 operations/s | 1,505,031 changes once, at 4,100/s for each task | Grew to 48 s |
+| `ChangeRecord` | 60,000 operations/s | 2,029,193 changes once, at all 18,300/s | About 100 ms |
+
+The wrong guess was that a worker reads an offset only to commit it. It also puts each record in a hash map, and `SourceRecord.hashCode` covers the offset. So the lazy map was computed for every record. A run at 3,000 operations/s had shown nothing.
+
+With an offset that is one change too early, `ExactlyOnceTest` fails.
