@@ -3,6 +3,7 @@ package io.tenure.server.process;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import io.tenure.runtime.ProcessLimits;
 import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -33,35 +34,42 @@ public final class HugePages {
 
   private HugePages() {}
 
-  /** Starts the move on its own thread, because it copies the whole heap. */
+  /** Starts the move on a thread for each node of the process, because it copies the whole heap. */
   public static void startCollapsingHeap() {
-    Thread.ofPlatform()
-        .name("huge-pages")
-        .daemon()
-        .start(
-            () -> {
-              try {
-                if (!collapseHeap()) {
-                  LOGGER.info(
-                      "Part of the heap stays on small pages, so peers detect a crash later");
-                }
-              } catch (IOException exception) {
-                LOGGER.warn("Cannot locate the heap: {}", exception.toString());
-              }
-            });
+    int threadCount = ProcessLimits.getNodeCount();
+    for (int index = 0; index < threadCount; index++) {
+      int threadIndex = index;
+      Thread.ofPlatform()
+          .name("huge-pages")
+          .daemon()
+          .start(() -> runCollapse(threadIndex, threadCount));
+    }
   }
 
-  /** Returns false if the kernel is older than 6.1, denies huge pages or has too few. */
-  private static boolean collapseHeap() throws IOException {
+  private static void runCollapse(int threadIndex, int threadCount) {
+    try {
+      if (!collapseHeap(threadIndex, threadCount)) {
+        LOGGER.info("Part of the heap stays on small pages, so peers detect a crash later");
+      }
+    } catch (IOException exception) {
+      LOGGER.warn("Cannot locate the heap: {}", exception.toString());
+    }
+  }
+
+  /**
+   * Moves one thread's part of the heap. Returns false if the kernel is older than 6.1, denies huge
+   * pages or has too few.
+   */
+  private static boolean collapseHeap(int threadIndex, int threadCount) throws IOException {
     boolean collapsed = true;
     for (String mapping :
         Files.readAllLines(Path.of("/proc/self/maps"), StandardCharsets.ISO_8859_1)) {
       if (mapping.contains("/memfd:java_heap")) {
         String[] fields = mapping.split("[- ]", 3);
         long endAddress = Long.parseLong(fields[1], 16);
-        for (long address = Long.parseLong(fields[0], 16);
+        for (long address = Long.parseLong(fields[0], 16) + threadIndex * BYTES_PER_CALL;
             address < endAddress;
-            address += BYTES_PER_CALL) {
+            address += threadCount * BYTES_PER_CALL) {
           collapsed &= collapseRange(address, Math.min(address + BYTES_PER_CALL, endAddress));
         }
       }
