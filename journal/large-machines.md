@@ -2,14 +2,14 @@
 
 ## Problem
 
-A node has one event loop and uses two cores, so a server of 32 cores ran 16 JVMs. Each compiled the same code during a cold start, had its own code cache, metaspace and collector, and placed its loop without knowing the others.
+A node has one event loop and uses two cores, so a server of 32 cores ran 16 JVMs. Each compiled the same code during a cold start, and had its own code cache, metaspace and collector.
 
 ## Options
 
 | Option | Shares | Costs |
 | --- | --- | --- |
 | A process per node | Nothing | As above |
-| **Several nodes in one process** | Compiled code, heap, collector, RocksDB's threads, CPU placement, the HTTP API's client threads | A crash of the JVM ends all nodes of the host, which are one failure domain already |
+| **Several nodes in one process** | Compiled code, heap, collector, RocksDB's threads, the scheduling thread, the HTTP API's client threads | A crash of the JVM ends all nodes of the host, which are one failure domain already |
 | One node with several loops; not built | Also the identity, the journal's sync and each client's connection | About 4,000 lines by the [design review](design-review.md). A call that arrives on another loop than its partition's crosses threads twice. R8 needs a connection per pair of loops, R19 one counter across loops, and the heartbeat a verdict per loop |
 
 The second changes no rule and no format. Each node keeps its port, so a peer connection has one loop at each end. It keeps its heartbeat thread, which watches only its own loop, and its journal, whose sync alone acknowledges.
@@ -34,7 +34,46 @@ Larger heaps were not measured; `failure_timeout` bounds the effect.
 
 ## Measurements
 
-@MEASUREMENTS@
+Three hosts of four cores with two nodes each, TLS, 0.1 GB, and `factory` with six readers at 96,000 operations/s. The rate is reached 5 s after a cold start, and the figures are of seconds 20 to 30.
+The servers had their cores to themselves, but shared caches and the disk with other work at a load average of 27 to 47, and the generator had two cores. So the counts are sound, and the p99s are rough. The variants ran in mixed order; from the third run on, no lock holder vanished.
+
+```sh
+bench/capacity --nodes-per-host 2 --memory-gib 3 --gigabytes 0.1 --warmup 20 --ramp-fraction 0.25 --duration 10 --rates 8000 --counters \
+  --bench-options '--workload factory-with-6-readers.yaml' [--process-per-node] [--scatter-width 4]
+```
+
+| Each run | A process per node | One process, each busy loop pinned | **One process** |
+| --- | --- | --- | --- |
+| Put p50, ms | 3.2; 9.3; 2,621 | 4.1; 3.2; 3.6; 3.7 | 2.8; 3.4; 2.8 |
+| Put p99, ms | 93; 231; over 1% failed | 44; 67; 93; 28 | 14; 24; 14 |
+| Failed calls | 0; 0; 152,772 | 0 | 0 |
+| Compilation per host until then, CPU seconds | 43; 44; 48 | 26; 26; 27; 24 | 23; 24; 24 |
+| The compiler's CPU per operation, µs | 13; 17; 25 | 6.9; 3.3; 7.1; 4.4 | 3.8; 3.6; 3.2 |
+| All CPU per operation, µs | 78; 74; 74 | 72; 71; 75; 70 | 74; 72; 73 |
+| Memory outside the heap per host, MiB | 411 to 419 | 300 to 310 | 295 to 304 |
+| Threads per host | 122 | 94 | 94 |
+
+**One process is the default.** It compiles half as much, and so is warm while two JVMs still compete with their loops. Each further JVM costs about 115 MiB and 28 threads.
+
+**A wrong guess: that one scheduler should give each busy loop its own core,** as it does for a single node. Commit e53bdf11 did, and each of its four runs had a higher p99 than each of the three without pins.
+The likely cause, not confirmed, is that the compiler and the collector then have half of the CPUs. A process of several nodes now pins nothing.
+
+### What remains per loop
+
+| Per 100 operations, one process | Four peers per node (seven runs) | Two, with `--scatter-width 4` (one run, pinned) |
+| --- | --- | --- |
+| Packets | 131 to 168 | 109 |
+| Syncs | 9 to 12 | 11 |
+| The loops' CPU per operation, µs | 46 to 53 | 45 |
+| The journals' CPU per operation, µs | 10 to 11 | 12 |
+
+The loops are two thirds of the CPU, and at this rate their iterations have few calls. With two peers, each loop replicates with one loop of each other host, as it would in one node with several loops.
+That saved about a quarter of the packets and a few µs. One journal for both loops could save at most half of the journals' 11 µs, and would tie the nodes' failures together. So one node with two loops would gain an estimated 10 to 15% of the CPU here,
+before the cost of passing calls between loops. Neither was built. With more nodes per host, both terms grow.
+
+### Not measured
+
+Warm throughput at saturation, pins in a warm process, and hosts of eight cores or more. Six runs on an idle machine were lost to a timeout that was too short: a trial takes 40 s beyond its warm-up and duration.
 
 ## Faults
 

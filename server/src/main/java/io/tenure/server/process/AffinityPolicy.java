@@ -4,17 +4,16 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntUnaryOperator;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Decides from the threads' recent CPU usage whether each event loop has a CPU to itself, and which
+ * Decides from the threads' recent CPU usage whether the event loop has a CPU to itself, and which
  * threads may share it. See journal/thread-scheduling.md.
  */
 final class AffinityPolicy {
-  /** With more CPUs, Linux finds an idle one for a loop. */
-  private static final int MAX_CPUS_PER_LOOP = 4;
+  /** With more CPUs, Linux finds an idle one for the loop. */
+  static final int MAX_CPU_COUNT = 4;
 
   /** A starving thread may use the loop's CPU for this many updates. */
   static final int SHARING_UPDATE_COUNT = 4;
@@ -36,61 +35,64 @@ final class AffinityPolicy {
   /** A pinned loop may wait behind other processes for this fraction of the time. */
   private static final double MAX_FOREIGN_QUEUE_FRACTION = 0.2;
 
+  private static final int NO_CPU = -1;
+
   /** The fractions of the last interval for which a thread ran, and waited for a CPU. */
   record Usage(int threadId, ThreadPriority priority, double runFraction, double queueFraction) {}
 
   private final RandomGenerator random;
   private final int quotaCpuCount;
-  private final int loopCount;
-  private final IntUnaryOperator coreLookup;
+  private final boolean pinsLoop;
   private final Map<Integer, Long> sharingEndsByThreadId = new HashMap<>();
-  private final Map<Integer, Long> backoffEndsByLoopId = new HashMap<>();
-  private final Map<Integer, Integer> cpusByPinnedLoopId = new HashMap<>();
-
-  /** The CPUs of the pinned loops that share them with no thread. */
-  private final BitSet exclusiveCpus = new BitSet();
-
   private BitSet allowedCpus = new BitSet();
 
   /** The allowed CPUs, or as many of them as the quota pays for. */
   private BitSet usedCpus = new BitSet();
 
+  private int loopCpu = NO_CPU;
   private long updateCount;
+  private long backoffEnd;
 
   /**
    * @param quotaCpuCount the CPU quota. On more CPUs, a burst of background work would use it up,
-   *     and Linux would then stop the loops too.
-   * @param loopCount the number of nodes in the process, whether or not they run
-   * @param coreLookup maps the CPUs that are threads of one core to the same number
+   *     and Linux would then stop the loop too.
+   * @param pinsLoop false in a process of several nodes, where pins raised the latency; see
+   *     journal/large-machines.md
    */
-  AffinityPolicy(
-      RandomGenerator random, int quotaCpuCount, int loopCount, IntUnaryOperator coreLookup) {
+  AffinityPolicy(RandomGenerator random, int quotaCpuCount, boolean pinsLoop) {
+    this.pinsLoop = pinsLoop;
     this.quotaCpuCount = quotaCpuCount;
     this.random = random;
-    this.loopCount = loopCount;
-    this.coreLookup = coreLookup;
   }
 
-  /** Accounts for one interval. {@code loops} omits a node that starts or replaces its loop. */
-  void updateUsage(BitSet allowedCpus, List<Usage> loops, List<Usage> otherThreads) {
+  /** Accounts for one interval. {@code loop} is null while the node starts or replaces its loop. */
+  void updateUsage(BitSet allowedCpus, @Nullable Usage loop, List<Usage> otherThreads) {
     updateCount++;
-    List<Usage> contendedLoops =
-        loops.stream()
-            .filter(loop -> isConfining() && isContended(loop, loops, otherThreads))
-            .toList();
+    boolean contended = isConfining() && loop != null && isContended(loop, otherThreads);
     boolean hasSpareCpus = allowedCpus.cardinality() > quotaCpuCount;
-    if (!allowedCpus.equals(this.allowedCpus) || (!contendedLoops.isEmpty() && hasSpareCpus)) {
+    if (!allowedCpus.equals(this.allowedCpus) || (contended && hasSpareCpus)) {
       this.allowedCpus = allowedCpus;
       usedCpus = selectCpus();
-      cpusByPinnedLoopId.clear();
-    } else {
-      contendedLoops.forEach(
-          loop -> backoffEndsByLoopId.put(loop.threadId, updateCount + BACKOFF_UPDATE_COUNT));
+      loopCpu = NO_CPU;
+    } else if (contended) {
+      backoffEnd = updateCount + BACKOFF_UPDATE_COUNT;
     }
-    backoffEndsByLoopId.values().removeIf(end -> end <= updateCount);
-    updatePins(loops);
+    boolean pinned = isLoopPinned();
+    int cpuCount = usedCpus.cardinality();
+    if (!pinsLoop
+        || cpuCount < 2
+        || cpuCount > MAX_CPU_COUNT
+        || updateCount < backoffEnd
+        || loop == null
+        || loop.runFraction + loop.queueFraction
+            < (pinned ? MIN_LOOP_FRACTION_TO_STAY : MIN_LOOP_FRACTION_TO_PIN)) {
+      loopCpu = NO_CPU;
+    } else if (!pinned) {
+      // Random, so that nodes with the same CPUs do not keep selecting the same one.
+      loopCpu = usedCpus.stream().toArray()[random.nextInt(cpuCount)];
+    }
 
-    if (!loops.isEmpty() && loops.stream().allMatch(AffinityPolicy::isTooBusyToShare)) {
+    if (loop != null && loop.runFraction > MAX_LOOP_FRACTION_TO_SHARE) {
       sharingEndsByThreadId.clear();
       return;
     }
@@ -102,88 +104,37 @@ final class AffinityPolicy {
     }
   }
 
-  /** Returns the largest number of CPUs on which loops are pinned. */
-  int getMaxCpuCount() {
-    return MAX_CPUS_PER_LOOP * loopCount;
-  }
-
   /** Returns whether the threads' usage can matter with {@code cpus} as the allowed CPUs. */
   boolean canConfine(BitSet cpus) {
     return isConfining()
-        || cpus.cardinality() <= getMaxCpuCount()
+        || cpus.cardinality() <= MAX_CPU_COUNT
         || cpus.cardinality() > quotaCpuCount;
   }
 
   boolean isConfining() {
-    return !cpusByPinnedLoopId.isEmpty() || !usedCpus.equals(allowedCpus);
+    return isLoopPinned() || !usedCpus.equals(allowedCpus);
   }
 
-  BitSet getLoopCpus(int threadId) {
-    Integer cpu = cpusByPinnedLoopId.get(threadId);
-    if (cpu == null) {
-      return getFreeCpus();
+  private boolean isLoopPinned() {
+    return loopCpu != NO_CPU;
+  }
+
+  BitSet getLoopCpus() {
+    if (!isLoopPinned()) {
+      return usedCpus;
     }
     BitSet cpus = new BitSet();
-    cpus.set(cpu);
+    cpus.set(loopCpu);
     return cpus;
   }
 
-  /** Returns the CPUs of a thread other than a loop. */
+  /** Returns the CPUs of a thread other than the loop. */
   BitSet getThreadCpus(int threadId) {
-    if (!sharingEndsByThreadId.containsKey(threadId)) {
-      return getFreeCpus();
-    }
     BitSet cpus = (BitSet) usedCpus.clone();
-    cpus.andNot(exclusiveCpus);
-    return cpus;
-  }
-
-  private BitSet getFreeCpus() {
-    BitSet cpus = (BitSet) usedCpus.clone();
-    cpusByPinnedLoopId.values().forEach(cpus::clear);
-    return cpus;
-  }
-
-  private void updatePins(List<Usage> loops) {
-    List<Usage> pinnedLoops = loops.stream().filter(this::needsPin).toList();
-    cpusByPinnedLoopId.keySet().retainAll(pinnedLoops.stream().map(Usage::threadId).toList());
-    exclusiveCpus.clear();
-    for (Usage loop : pinnedLoops) {
-      if (!cpusByPinnedLoopId.containsKey(loop.threadId)) {
-        cpusByPinnedLoopId.put(loop.threadId, selectLoopCpu());
-      }
-      if (isTooBusyToShare(loop)) {
-        exclusiveCpus.or(getLoopCpus(loop.threadId));
-      }
+    if (isLoopPinned() && !sharingEndsByThreadId.containsKey(threadId)) {
+      cpus.clear(loopCpu);
     }
-  }
-
-  private boolean needsPin(Usage loop) {
-    boolean pinned = cpusByPinnedLoopId.containsKey(loop.threadId);
-    return usedCpus.cardinality() >= 2 * loopCount
-        && usedCpus.cardinality() <= getMaxCpuCount()
-        && !backoffEndsByLoopId.containsKey(loop.threadId)
-        && loop.runFraction + loop.queueFraction
-            >= (pinned ? MIN_LOOP_FRACTION_TO_STAY : MIN_LOOP_FRACTION_TO_PIN);
-  }
-
-  private static boolean isTooBusyToShare(Usage loop) {
-    return loop.runFraction > MAX_LOOP_FRACTION_TO_SHARE;
-  }
-
-  /**
-   * Prefers a core without a loop. The choice is random, so that processes with the same CPUs do
-   * not keep selecting the same one.
-   */
-  private int selectLoopCpu() {
-    List<Integer> loopCores =
-        cpusByPinnedLoopId.values().stream().map(coreLookup::applyAsInt).toList();
-    int[] preferredCpus =
-        getFreeCpus().stream()
-            .filter(cpu -> !loopCores.contains(coreLookup.applyAsInt(cpu)))
-            .toArray();
-    int[] cpus = preferredCpus.length > 0 ? preferredCpus : getFreeCpus().stream().toArray();
-    return cpus[random.nextInt(cpus.length)];
+    return cpus;
   }
 
   private BitSet selectCpus() {
@@ -194,16 +145,13 @@ final class AffinityPolicy {
     return cpus;
   }
 
-  /** Returns whether {@code loop} waited for longer than this process's threads can explain. */
-  private boolean isContended(Usage loop, List<Usage> loops, List<Usage> otherThreads) {
-    Stream<Usage> competitors =
-        cpusByPinnedLoopId.containsKey(loop.threadId)
-            ? otherThreads.stream()
-                .filter(
-                    thread -> getThreadCpus(thread.threadId).intersects(getLoopCpus(loop.threadId)))
-            : Stream.concat(
-                otherThreads.stream(), loops.stream().filter(other -> !other.equals(loop)));
-    return loop.queueFraction - competitors.mapToDouble(Usage::runFraction).sum()
-        > MAX_FOREIGN_QUEUE_FRACTION;
+  /** Returns whether the loop waited for longer than this process's threads can explain. */
+  private boolean isContended(Usage loop, List<Usage> otherThreads) {
+    double sharedFraction =
+        otherThreads.stream()
+            .filter(thread -> !isLoopPinned() || sharingEndsByThreadId.containsKey(thread.threadId))
+            .mapToDouble(Usage::runFraction)
+            .sum();
+    return loop.queueFraction - sharedFraction > MAX_FOREIGN_QUEUE_FRACTION;
   }
 }

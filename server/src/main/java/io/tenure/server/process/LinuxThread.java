@@ -38,17 +38,6 @@ record LinuxThread(int threadId) {
     }
   }
 
-  /** Returns the lowest CPU of the core of {@code cpu}, or {@code cpu} if that is unknown. */
-  static int readCoreId(int cpu) {
-    Path file =
-        Path.of("/sys/devices/system/cpu/cpu%d/topology/thread_siblings_list".formatted(cpu));
-    try {
-      return Integer.parseInt(Files.readString(file).strip().split("[,-]", 2)[0]);
-    } catch (IOException exception) {
-      return cpu;
-    }
-  }
-
   /** Returns the CPUs on which the thread may run, or none if they are unknown. */
   BitSet getAffinity() {
     return invokeWithCpus(GET_AFFINITY, new BitSet());

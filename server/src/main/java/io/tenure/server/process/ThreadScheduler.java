@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,7 +48,7 @@ public final class ThreadScheduler {
   ThreadScheduler(LinuxThread referenceThread, int quotaCpuCount) {
     this.policy =
         new AffinityPolicy(
-            new Random(), quotaCpuCount, ProcessLimits.getNodeCount(), LinuxThread::readCoreId);
+            new Random(), quotaCpuCount, /* pinsLoop= */ ProcessLimits.getNodeCount() == 1);
     this.referenceThread = referenceThread;
   }
 
@@ -109,15 +110,22 @@ public final class ThreadScheduler {
     loops.forEach(loop -> waitNanosByLoop.put(loop, measureMeanWait(loop, previousTimes)));
 
     boolean wasConfined = policy.isConfining();
-    policy.updateUsage(allowedCpus, loopUsages, otherUsages);
+    // Of several loops, the one that waits longest shows whether the quota's CPUs are contended.
+    AffinityPolicy.Usage loopUsage =
+        loopUsages.stream()
+            .max(Comparator.comparingDouble(AffinityPolicy.Usage::queueFraction))
+            .orElse(null);
+    loopUsages.remove(loopUsage);
+    otherUsages.addAll(loopUsages);
+    policy.updateUsage(allowedCpus, loopUsage, otherUsages);
     // A new thread inherits its creator's CPUs, so an unchanged decision is applied again.
     if (wasConfined
         || policy.isConfining()
-        || allowedCpus.cardinality() <= policy.getMaxCpuCount()) {
+        || allowedCpus.cardinality() <= AffinityPolicy.MAX_CPU_COUNT) {
       for (AffinityPolicy.Usage usage : otherUsages) {
         new LinuxThread(usage.threadId()).setAffinity(policy.getThreadCpus(usage.threadId()));
       }
-      loops.forEach(loop -> loop.setAffinity(policy.getLoopCpus(loop.threadId())));
+      loops.forEach(loop -> loop.setAffinity(policy.getLoopCpus()));
     }
   }
 
