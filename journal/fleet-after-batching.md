@@ -52,3 +52,10 @@ and keeps its data for as long as copying the node's replicas would take.
 ## Question for 10 machines
 
 Does `faults` lose no lease with that fix, and with a host's nodes in one process? It needs full replicas and real disks, but only six servers. The full size follows only then.
+
+**It lost none, and failed no call,** in one run of 22f56145 (9 core-hours). The longest call was 1,040 ms, when the manager leader's machine died, and 827 ms in the zone cut.
+
+## Questions for the full size
+
+Only 150 nodes have Vorhaven's hottest partition, its 12,000 clients and 38 gateways, and the chance that some of 75 servers is starved at any time. The faults last ran there at 049aa906, and a rebuild, a growth and a power loss never.
+Which rows of the brief's table are met: the cold start, ten calm minutes, each fault, a destroyed machine, a power loss, 1,000,000 operations/s, and growth by 20%? The 15 spare machines are added only for the last.
