@@ -38,7 +38,7 @@ A later trace added `ext4:ext4_sync_file_enter` and `_exit`, at 20,000 per core 
 | --- | --- | --- | --- |
 | 61% | 26% | 5% | 8% |
 
-So there the tail came from the busy host, and smaller bulk writes would not shorten it. **An idle machine was not traced.** Nearly every sync wrote the inode in that run, probably
+So there the tail came from the busy host, and smaller bulk writes would not shorten it. [An idle machine](storage-costs.md) was traced later. Nearly every sync wrote the inode in that run, probably
 because other processes' fine-grained timestamps advance the kernel's coarse clock.
 
 ## Not built

@@ -65,3 +65,38 @@ With 10 GB they take 7.6% of the loop: `preadv2` 4.9, the hash index 1.6 and dec
 | A copy from a mapping | 710; 732; 838 | It would save 3% of the loop. But 150 reads a second go to the disk, and would block the loop for about as long, and for ever on a hung disk |
 
 Waking a reader thread costs the loop about 19 µs, as waking the journal does, which is as much as an iteration's misses. So the path is unchanged.
+
+## The value log's collector
+
+It starts once garbage is a third of the live bytes, which takes the production shape about six minutes. **No shorter benchmark includes it.** With 1.5 GB it started after 90 s, and took 4 to 8% of a CPU, as much as the write-back.
+It then writes each stored row 1.1 to 1.3 more times.
+
+| Change | Before | After | Method |
+| --- | --- | --- | --- |
+| The scan of the index has one predictable branch, the sort compares numbers, and slots are prefetched | 2,948; 2,683; 2,861 ns per written row | 1,712; 1,929; 2,178 | Uniform overwrites of 2.5 million rows, alternating on one store. The three were not measured apart |
+| A segment's cost is divided by the square root of its age | 1.11 copies per write | 0.84 | `ValueLogStoreTest.leavesNewSegmentsUntilTheirHotRowsAreReplaced` |
+| Each group's index checkpoint is due at 1.5 to 2.5 times its size, not at 2 | | | Not measured. Groups grow alike, so all 320 MB would be written within one or two checkpoints of the state |
+
+A model with 5 million keys and 200 segments chose the rule. Cells are copies per written row, in checkpoints 300 to 1,000:
+
+| Score of a segment with the live share `u` | Zipf 0.99 | Uniform |
+| --- | --- | --- |
+| `1 - u` (before) | 1.32 | 1.14 |
+| `(1 - u) age / (1 + u)` | 1.17 | 1.14 |
+| **`(1 - u) sqrt(age) / u`** | **1.12** | **1.14** |
+| Those two with the age of the rows instead of the file | 1.96; 1.14 | 1.52; 1.20 |
+
+A larger allowance of garbage would save more, but costs disk and page cache, so it is unchanged.
+A prefetch of the rows in `SortedRows` gave 845, 838 and 1,001 ns against 934, 924 and 859, and was dropped.
+
+## What remains
+
+A longer run with these changes, 10 GB and 30,000 per core, met a contended host and ended by its timeout, before the collector started and without latencies. Its threads on one node, as shares of a CPU, over four minutes:
+
+| Run | Journal | Archive | Write-back | Compaction |
+| --- | --- | --- | --- | --- |
+| This one | 26 to 29% | 7.3 to 8.3% | 6.4 to 7.0% | 0 to 9%; 23% just after the preload |
+| The first, at 32,500 and under tracing | 19% | 11% | 9% | 5% |
+
+The conditions differ, so the rows show no gain. **The journal is now the largest cost of storage.** It follows the number of syncs, probably because a faster loop starts more of them.
+Each takes about 160 µs of CPU, mostly for its two or three requests and sleeps. A minimum period between syncs would trade that for latency, and was not tried. Neither was the mount option `lazytime`, which should spare a fifth of the syncs the inode's write.
