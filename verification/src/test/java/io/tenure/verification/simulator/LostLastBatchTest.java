@@ -42,6 +42,23 @@ class LostLastBatchTest extends HistoryScenario {
   }
 
   @Test
+  void keepsHistoryThroughPowerLossesDuringStart() {
+    SimulatedServer.Backup journal = secondary.takeJournalBackup();
+    long lastIndex = secondary.getLog(0).getLastIndex();
+    writeAndLoseRecord(secondary, journal);
+    holdHistoryRequests();
+    int lossCount = 0;
+    while (secondary.getLog(0).getBaseIndex() <= lastIndex) {
+      secondary.start();
+      cluster.runFor(Duration.ofNanos(100_000).multipliedBy(++lossCount));
+      secondary.losePower();
+    }
+
+    assertThat(lossCount).isGreaterThan(5);
+    assertStartKeepsHistory(lastIndex);
+  }
+
+  @Test
   void keepsRangeBeforeSnapshotWhenLogHasNoLaterRecord() {
     long lastIndex = secondary.getLog(0).getLastIndex();
     secondary.kill();
