@@ -21,6 +21,7 @@ import io.tenure.verification.simulator.workload.Workload;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -63,6 +64,7 @@ public final class SitePairRun {
   private final RandomChoices choices;
   private final boolean losesData;
   private final Map<SimulatedCluster, FaultInjector> faultsBySite = new LinkedHashMap<>();
+  private final Map<SimulatedNode, SimulatedServer.Backup> backupsByNode = new HashMap<>();
   private boolean recoveredByForce;
   private boolean promotedByForce;
 
@@ -165,6 +167,9 @@ public final class SitePairRun {
     }
     for (int count = choices.drawInt(2, 6); count > 0; count--) {
       cluster.runFor(choices.drawMillis(200, 4_000));
+      cluster.getNodes().stream()
+          .filter(node -> node.findReplicas() != null && choices.drawBoolean(0.4))
+          .forEach(node -> backupsByNode.put(node, node.takeBackup()));
       event.run();
     }
     faultsBySite.values().forEach(FaultInjector::stop);
@@ -181,10 +186,10 @@ public final class SitePairRun {
   }
 
   private void runEvent() {
-    switch (choices.drawInt(0, 9)) {
+    switch (choices.drawInt(0, 10)) {
       case 0, 1 -> cutLinks(choices.drawElement(List.of(0.3, 1.0)));
       case 2 -> detachStandby();
-      case 3 -> wipeStandbyNode();
+      case 3, 4 -> replaceDisk();
       default -> {
         // The shorter timeouts cancel the seal, at any point of the switchover.
         pair.runCommand(
@@ -219,20 +224,25 @@ public final class SitePairRun {
     }
   }
 
-  private void wipeStandbyNode() {
-    SimulatedCluster standby = pair.getStandby();
-    if (SitePair.getState(standby).role() != SiteRole.STANDBY) {
-      return; // A sealed site completes no move.
-    }
+  /** Wipes one node's disk, or rolls it back to a time at which its site may have had any role. */
+  private void replaceDisk() {
+    SimulatedCluster site = choices.drawElement(pair.getSites());
     runWithoutFaults(
         () -> {
-          awaitCondition("the standby is replicated", () -> isReplicated(standby));
-          SimulatedNode node = choices.drawElement(standby.getNodes());
+          awaitPair();
+          awaitCondition("the site is replicated", () -> isReplicated(site));
+          SimulatedNode node = choices.drawElement(site.getNodes());
+          SimulatedServer.Backup backup = backupsByNode.get(node);
           node.losePower();
-          node.wipeDisk();
+          if (backup == null || choices.drawBoolean(0.3)) {
+            node.wipeDisk();
+          } else {
+            backup.restoreDisk();
+          }
+          cluster.getCoverage().increment("site.replaced_disks");
           node.start();
           cluster.runFor(Duration.ofSeconds(1));
-          awaitCondition("the standby is replicated again", () -> isReplicated(standby));
+          awaitCondition("the site is replicated again", () -> isReplicated(site));
         });
   }
 
