@@ -29,7 +29,7 @@ A host switches between the first two without moving data (`process_per_node`).
 
 The limit on open files is per process. The test machine's hard limit was 20,000, which would leave each of 16 nodes 1,250, so `host run` starts a process per node below 4,096 each.
 
-A killed process closes its sockets only after its heap is unmapped. On huge pages that took 21 to 42 ms for 3 GiB (three runs) and 21 to 33 ms for 9 GiB (four), and 140 to 328 ms while a third to a half of the 9 GiB was still on small pages.
+A killed process closes its sockets only after its heap is unmapped. On huge pages that took 21 to 42 ms for 3 GiB (three runs) and 21 to 33 ms for 9 GiB (four), and 140 to 328 ms while 28 to 52% of the 9 GiB was still on small pages.
 Larger heaps were not measured; `failure_timeout` bounds the effect.
 
 ## Measurements
