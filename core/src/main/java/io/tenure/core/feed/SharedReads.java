@@ -89,12 +89,13 @@ final class SharedReads {
         lastIndex,
         readBytes,
         stored -> {
-          completeRead(read, stored);
+          read.records = stored;
+          read.lastIndex = stored.isEmpty() ? afterIndex : stored.getLast().getIndex();
           onStoreRead.accept(stored);
           callback.accept(stored);
           read.waiters.forEach(Runnable::run);
           read.waiters.clear();
-          evictReads();
+          retainIfShared(read);
         });
   }
 
@@ -111,17 +112,17 @@ final class SharedReads {
     return records.subList(start, end);
   }
 
-  private void completeRead(Read read, List<LogRecord> stored) {
-    if (stored.isEmpty() || !read.feed.hasSeveralFilters()) {
+  private void retainIfShared(Read read) {
+    if (read.records.isEmpty() || !read.feed.hasSeveralFilters()) {
       removeRead(read);
       return;
     }
-    read.records = stored;
-    read.lastIndex = stored.getLast().getIndex();
-    read.byteCount = stored.stream().mapToLong(LogRecord::getSize).sum();
+    read.byteCount = read.records.stream().mapToLong(LogRecord::getSize).sum();
+
     read.expiryNanos = loop.getNanos() + RETENTION_NANOS;
     completedReads.add(read);
     byteCount += read.byteCount;
+    evictReads();
   }
 
   /** Enforces the limits. A node without readers keeps nothing. */

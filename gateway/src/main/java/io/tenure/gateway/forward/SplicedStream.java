@@ -88,7 +88,11 @@ final class SplicedStream extends CallerConnection implements ReaderStream {
           forwarder
               .getRelay()
               .addReader(
-                  this, relayMemory, hello.targetNodeId(), FeedOpen.decode(copyReader(body)));
+                  this,
+                  relayMemory,
+                  hello.targetNodeId(),
+                  Objects.requireNonNull(nodeAddress),
+                  FeedOpen.decode(copyReader(body)));
     }
     copyFrame(connection, Objects.requireNonNull(nodeConnection), type, body);
   }

@@ -3,6 +3,7 @@ package io.tenure.gateway.relay;
 import io.tenure.core.admission.MemoryAccount;
 import io.tenure.protocol.feed.FeedFilter;
 import io.tenure.protocol.feed.FeedOpen;
+import io.tenure.runtime.Address;
 import io.tenure.runtime.ByteWriter;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,7 +17,8 @@ import java.util.Map;
  * they return to the node on any doubt.
  */
 public final class FeedRelay {
-  private record Key(int nodeId, FeedFilter filter) {}
+  /** The address tells apart the nodes of two sites that have one id. */
+  private record Key(int nodeId, Address address, FeedFilter filter) {}
 
   /** The account of the recent frames of all shared streams. */
   final MemoryAccount memory;
@@ -35,10 +37,10 @@ public final class FeedRelay {
 
   /** Adds a reader that has sent {@code open} to a node, until {@link FeedMember#close}. */
   public FeedMember addReader(
-      ReaderStream stream, MemoryAccount readerMemory, int nodeId, FeedOpen open) {
+      ReaderStream stream, MemoryAccount readerMemory, int nodeId, Address address, FeedOpen open) {
     SharedFeed feed =
         feedsByKey.computeIfAbsent(
-            new Key(nodeId, open.filter()),
+            new Key(nodeId, address, open.filter()),
             key -> new SharedFeed(this, open, () -> feedsByKey.remove(key)));
     FeedMember member = new FeedMember(stream, readerMemory, feed);
     feed.addMember(member);

@@ -24,6 +24,7 @@ import io.tenure.protocol.handshake.WireSupport;
 import io.tenure.protocol.log.EffectKind;
 import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.map.Member;
+import io.tenure.runtime.Address;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
 import io.tenure.runtime.Connection;
@@ -50,8 +51,13 @@ class FeedRelayRulesTest {
     boolean slow;
 
     Reader(FeedFilter filter) {
+      this(filter, "active:1");
+    }
+
+    Reader(FeedFilter filter, String nodeAddress) {
       MemoryAccount memory = budget.createCaller("reader", readers.size()).buffers();
-      member = relay.addReader(this, memory, 0, new FeedOpen(0, filter));
+      member =
+          relay.addReader(this, memory, 0, Address.parse(nodeAddress), new FeedOpen(0, filter));
       member.recordNotice(new FeedNotice(0, FeedNotice.Kind.SUBSCRIBED, 0, 0, null));
       readers.add(this);
     }
@@ -237,13 +243,16 @@ class FeedRelayRulesTest {
   }
 
   @Test
-  void sharesNothingWithAnotherFilter() {
+  void sharesNothingWithAnotherFilterOrSite() {
     startSharing();
     Reader narrow = new Reader(new FeedFilter("shop/", FeedFilter.ALL.kindMask()));
     narrow.handOff(0, 1, 10);
+    Reader remote = new Reader(FeedFilter.ALL, "standby:1");
+    remote.handOff(0, 1, 10);
     receiveRanges(createRange(0, 1, 10, 11));
 
     assertThat(narrow.listChanges()).isEmpty();
+    assertThat(remote.listChanges()).isEmpty();
   }
 
   @Test
