@@ -48,6 +48,7 @@ class Cluster:
         self.base_port = base_port
         self.real_time = real_time
         self.hosts = ""
+        self.zone_count = 1
         self.config: dict[str, Any] = {}
         self.environment = dict(os.environ)
         self.seconds_by_alert: dict[str, float] = {}
@@ -67,8 +68,16 @@ class Cluster:
                     os.kill(pid, signal.SIGKILL)
 
     def start(
-        self, hosts: str = "abc", partitions: int = 8, secure: bool = False, disk_faults: bool = False, **settings: str
+        self,
+        hosts: str = "abc",
+        partitions: int = 8,
+        secure: bool = False,
+        disk_faults: bool = False,
+        zone_count: int = 1,
+        standby_of: Self | None = None,
+        **settings: str,
     ) -> None:
+        self.zone_count = zone_count
         self.hosts = hosts
         self.config = {"partitions": partitions, "settings": {"primary_balance_delay": "1s", **settings}}
         self.environment["TENURE_ENDPOINTS"] = ",".join(f"127.0.0.1:{self.get_node_port(host)}" for host in hosts)
@@ -84,7 +93,8 @@ class Cluster:
             environment = self.create_shim_environment(host) if disk_faults else {}
             self.start_tenure(f"host-{host}", "host", "run", *self.get_host_options(host), **environment)
         self.start_prometheus(secure)
-        self.run("init", "--cluster-file", self.directory / "a/cluster.yaml", "--timeout", "2m")
+        site_options = ["--standby-of", standby_of.environment["TENURE_ENDPOINTS"]] if standby_of else []
+        self.run("init", "--cluster-file", self.directory / "a/cluster.yaml", "--timeout", "2m", *site_options)
         self.wait_for_healthy()
         self.run("put", "stored", "before the incident")
         wait_until("Prometheus scrapes every process", lambda: self.query("min(up)") == [1])
@@ -110,6 +120,7 @@ class Cluster:
             {
                 "name": name,
                 "address": "127.0.0.1",
+                **({"zone": f"zone-{self.hosts.index(name) % self.zone_count}"} if self.zone_count > 1 else {}),
                 "manager": name in MANAGER_HOSTS,
                 "memory": "2GiB",
                 "data_dir": str(self.directory / name),

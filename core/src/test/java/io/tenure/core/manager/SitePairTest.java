@@ -12,7 +12,6 @@ import io.tenure.protocol.map.SiteState;
 import io.tenure.simulation.Simulation;
 import java.time.Duration;
 import java.util.Map;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Tests the managers of two sites together, on a simulated network and with model nodes. */
@@ -29,10 +28,9 @@ final class SitePairTest {
 
   private final Simulation simulation = new Simulation(1);
   private final ModelSite east = new ModelSite(simulation, "east", SETTINGS.toBootstrapCommand());
-  private ModelSite west;
+  private final ModelSite west;
 
-  @BeforeEach
-  void attachStandby() {
+  SitePairTest() {
     east.settings.maxLeasePeriod = Duration.ofSeconds(30);
     simulation.runFor(Duration.ofSeconds(1));
     assertThat(east.getState()).isEqualTo(SiteState.SINGLE);
@@ -127,11 +125,11 @@ final class SitePairTest {
   }
 
   @Test
-  void skipsHoldoffIfHoldersAreStopped() {
+  void acceptsConfirmationWhileOnlyTheOldManagersRun() {
     east.stopNodes();
     west.runCommand(PROMOTE);
-    west.awaitRole(SiteRole.ACTIVE);
-    cutSites();
+    east.awaitRole(SiteRole.RETIRED);
+    simulation.runFor(Duration.ofSeconds(3));
     west.runCommand(SiteRequest.newBuilder().setConfirmStopped(true));
     assertThat(west.getState().grantsWithheld()).isFalse();
     assertThat(west.getState().holdoffMillis()).isZero();

@@ -55,7 +55,14 @@ final class SiteController {
   private SiteSummary peer = SiteSummary.getDefaultInstance();
   private SourceState source = SourceState.getDefaultInstance();
   private SiteSummary sentSummary = SiteSummary.getDefaultInstance();
-  private long peerNanos;
+
+  /**
+   * When a poll was last answered, which needs a node of the other site and a link in this
+   * direction.
+   */
+  private long replyNanos;
+
+  private boolean answered;
   private long nextPollNanos;
   private long deadlineNanos;
 
@@ -80,9 +87,9 @@ final class SiteController {
     this.queue = queue;
     this.survey = survey;
     this.link = new SiteLink(loop, network, this::handleReply);
-    peerNanos = loop.getNanos();
-    nextPollNanos = peerNanos;
-    deadlineNanos = peerNanos + INHERITED_TIMEOUT_NANOS;
+    replyNanos = loop.getNanos();
+    nextPollNanos = replyNanos;
+    deadlineNanos = replyNanos + INHERITED_TIMEOUT_NANOS;
   }
 
   void stop() {
@@ -165,6 +172,9 @@ final class SiteController {
           changePending = false;
           boolean applied = state.getSite().equals(next);
           if (applied) {
+            if (previous.getPeerEndpointsCount() == 0) {
+              replyNanos = loop.getNanos(); // The silence counts from the first poll.
+            }
             logChange(previous, next);
             deferEvaluation();
           }
@@ -173,7 +183,7 @@ final class SiteController {
   }
 
   boolean isPeerReachable() {
-    return peer.hasRecord() && loop.getNanos() - peerNanos < REACHABLE_TIMEOUT_NANOS;
+    return answered && loop.getNanos() - replyNanos < REACHABLE_TIMEOUT_NANOS;
   }
 
   SiteStatus createStatus(boolean listsPartitions) {
@@ -182,7 +192,7 @@ final class SiteController {
         SiteStatus.newBuilder()
             .setLocal(survey.createSummary(reports))
             .addAllPeerEndpoints(state.getSite().getPeerEndpointsList())
-            .setPeerSilenceMillis(TimeUnit.NANOSECONDS.toMillis(loop.getNanos() - peerNanos))
+            .setPeerSilenceMillis(TimeUnit.NANOSECONDS.toMillis(loop.getNanos() - replyNanos))
             .setLinkError(link.getError())
             .setAwaitsStandbyAnswer(needsConfirmation);
     if (peer.hasRecord() && state.getSite().getPeerEndpointsCount() > 0) {
@@ -200,7 +210,7 @@ final class SiteController {
     }
     needsConfirmation &= canBeReplaced();
     SiteRecord site = state.getSite();
-    if (stopped || (site.getVersion() == 0 && !isPeerReachable())) {
+    if (stopped || (site.getVersion() == 0 && !peer.hasRecord())) {
       return;
     }
     List<PartitionSiteReport> reports = survey.listReports();
@@ -310,7 +320,10 @@ final class SiteController {
       }
       peer = summary;
     }
-    peerNanos = loop.getNanos();
+    if (polled) {
+      answered = true;
+      replyNanos = loop.getNanos();
+    }
     deferEvaluation();
     return true;
   }

@@ -12,6 +12,7 @@ import io.tenure.client.TenureClient;
 import io.tenure.client.WatchOptions;
 import io.tenure.verification.simulator.SimulatedCluster;
 import io.tenure.verification.simulator.SimulatedGateway;
+import io.tenure.verification.simulator.SimulatedNode;
 import io.tenure.verification.simulator.SimulatedServer;
 import java.time.Duration;
 import java.util.List;
@@ -63,31 +64,57 @@ class SiteClientTest {
   }
 
   @Test
+  void callsActiveSiteAfterConnectingToStandby() {
+    for (SimulatedNode node : newSite.getNodes()) {
+      ClientOptions options = ClientOptions.endpoints(node.getAddress().toString());
+      TenureClient client = cluster.awaitResult(cluster.startClient(options).getConnection());
+
+      CompletableFuture<Long> put = client.putAsync(sites.createKey(0, "key"), "value");
+      cluster.runFor(Duration.ofSeconds(1));
+
+      assertThat(put).isCompleted();
+    }
+  }
+
+  @Test
+  void findsStandbyThatOnlyTheMapLists() {
+    TenureClient client = connectClient(Endpoints.OLD_SITE_NODES);
+    oldSite.getServers().forEach(SimulatedServer::losePower);
+    sites.pair.promoteStandby();
+
+    CompletableFuture<Long> put = client.putAsync("key", "value");
+    cluster.runFor(Duration.ofSeconds(2));
+
+    assertThat(put).isCompleted();
+  }
+
+  @Test
   void findsListedStandbyThatIsNewerThanTheMap() {
-    SiteScenario late = new SiteScenario(_ -> {});
-    String endpoints = late.pair.getActive().getNodes().getFirst().getAddress() + ",b-node-0:7400";
+    SiteScenario late = new SiteScenario(spec -> spec.partitionCount = 32);
+    String endpoints = "a-node-0:7400,a-node-1:7400,a-node-2:7400,b-node-0:7400";
     TenureClient client =
         late.cluster.awaitResult(
             late.cluster.startClient(ClientOptions.endpoints(endpoints)).getConnection());
-    for (int i = 0; i < 30; i++) { // A client that keeps calling fetches no map.
+    // A client that keeps calling fetches no map, and its stalled calls spend its tokens.
+    for (int i = 0; i < 2_000; i++) {
+      String key = "key-" + i;
       late.cluster
           .getSimulation()
           .schedule(
-              Duration.ofSeconds(i),
+              Duration.ofMillis(20L * i),
               () -> {
-                var _ = client.getAsync("key");
+                var _ = client.getAsync(key);
               });
     }
     late.startStandby();
     late.pair.getActive().getServers().forEach(SimulatedServer::losePower);
-    late.cluster.runFor(Duration.ofSeconds(10));
+    late.cluster.runFor(Duration.ofSeconds(5));
     late.pair.promoteStandby();
-    long startNanos = late.cluster.getNanos();
 
-    late.cluster.awaitResult(client.putAsync("key", "value"));
+    CompletableFuture<Long> put = client.putAsync("key", "value");
+    late.cluster.runFor(Duration.ofSeconds(2));
 
-    assertThat(Duration.ofNanos(late.cluster.getNanos() - startNanos))
-        .isLessThan(Duration.ofSeconds(3));
+    assertThat(put).isCompleted();
   }
 
   @Test

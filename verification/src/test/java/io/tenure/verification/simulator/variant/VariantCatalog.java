@@ -35,7 +35,8 @@ final class VariantCatalog {
             FencingVariants.listVariants(),
             FencedWriteVariants.listVariants(),
             RestartVariants.listVariants(),
-            SiteVariants.listVariants())
+            SiteVariants.listVariants(),
+            SiteManagerVariants.listVariants())
         .flatMap(List::stream)
         .filter(variant -> SCENARIO_PATTERN.matcher(variant.scenario()).find())
         .toList();
