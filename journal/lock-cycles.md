@@ -56,3 +56,21 @@ bench-peers/compare --peers PEERS --cores 0-23 --output results --systems tenure
 
 The last profile is flat: evaluation 31%, secondaries 25%, commit 17%. No single frame has more than 4%, and the generator uses 6.3 of its 8 cores.
 Twice the rate would need fewer records or messages per cycle, such as one record for the grants of many callers.
+
+## Two nodes on each server
+
+Lock cycles leave a server's second CPU 70% idle, whereas Valkey runs three processes there. Two nodes in one process share their compiled code, which two processes had not.
+One trial each, in this order, on a virtual machine whose host took about 0.4 of its CPUs, in thousands per second:
+
+```sh
+bench-peers/compare --peers PEERS --cores 0-23 --output results --cases put,mixed,locks --warmup-seconds 9 --seconds 7 --repeats 1
+```
+
+| System | Puts | 70% gets, 30% puts | Lock cycles | Busy cores in those cases |
+| --- | --- | --- | --- | --- |
+| Tenure, one node per server | 216 | 589 | 160 | 3.6, 4.1, 3.8 |
+| Valkey 9.1.0 | 207 | 519 | 203 | 3.3, 3.2, 4.2 |
+| Tenure with `--nodes-per-server 2` | 195 | 656 | 263 | 3.7, 5.1, 5.5 |
+
+**With the default of one node, lock cycles are still at 0.79 of Valkey's, and with two at 1.29.** No case reaches twice Valkey's rate. Neither system saturates its CPUs with puts; the one disk of all three servers is the suspect.
+One node per two cores stays the advice, because six nodes had served `factory` more slowly, though in separate processes.

@@ -1,5 +1,6 @@
 package io.tenure.transport;
 
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.lang.management.ManagementFactory;
@@ -10,19 +11,35 @@ import java.util.function.BooleanSupplier;
 final class LoopThread extends FastThreadLocalThread {
   final ManualIoEventLoop ioLoop;
   final boolean onDemand;
+  private boolean peersOnly;
 
   LoopThread(
       String name, Runnable task, IoBackend backend, BooleanSupplier canBlock, boolean onDemand) {
     super(task, name);
     this.onDemand = onDemand;
     setDaemon(true);
+    IoHandlerFactory plainFactory = backend.createHandlerFactory();
+    IoHandlerFactory factory =
+        backend == IoBackend.EPOLL
+            ? executor -> new FilteringIoHandler(plainFactory.newHandler(executor), () -> peersOnly)
+            : plainFactory;
     ioLoop =
-        new ManualIoEventLoop(this, backend.createHandlerFactory()) {
+        new ManualIoEventLoop(this, factory) {
           @Override
           protected boolean canBlock() {
             return canBlock.getAsBoolean();
           }
         };
+  }
+
+  /** Handles the pending input of peers, and with NIO of all sockets. Call it on this thread. */
+  void pollPeers() {
+    peersOnly = true;
+    try {
+      ioLoop.runNow();
+    } finally {
+      peersOnly = false;
+    }
   }
 
   /** Returns the CPU time of this thread, or 0 once it has ended. Thread-safe. */

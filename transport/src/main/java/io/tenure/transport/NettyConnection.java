@@ -451,6 +451,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     return readsPerIteration == PRIORITY_READS_PER_ITERATION;
   }
 
+  /** Returns false for the connection of a peer, whose frames advance calls that have begun. */
+  boolean carriesRequests() {
+    return carriesRequests || !hasPriority();
+  }
+
   /** Passes the queued frames to the socket in one write. */
   void flushFrames() {
     if (!isChannelReady()) {
@@ -611,7 +616,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       return;
     }
     notifyFirstFrameOrClose();
-    if (carriesRequests || !hasPriority()) {
+    if (carriesRequests()) {
       loop.getPacer().countRequest();
     }
     try {

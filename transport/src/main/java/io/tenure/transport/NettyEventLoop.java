@@ -46,6 +46,9 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
    */
   private static final long MAX_POLL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** A server's loop polls its peers again if its tasks have taken this long. */
+  private static final long MIN_SECOND_POLL_AGE_NANOS = TimeUnit.MICROSECONDS.toNanos(40);
+
   static {
     NettyGlobals.disableRecorderEvents();
   }
@@ -77,6 +80,9 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private boolean pacingEnabled;
   private boolean closing;
   private boolean timersPostponed;
+
+  /** Whether the loop's own thread has queued a task since its first poll of this iteration. */
+  private boolean ownTaskQueued;
 
   private NettyEventLoop(
       String threadName,
@@ -311,6 +317,9 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   void enqueueTask(Runnable task) {
     tasks.add(task);
     LoopThread current = thread;
+    if (current == Thread.currentThread()) {
+      ownTaskQueued = true;
+    }
     (current != null ? current : startThreadIfAbsent()).ioLoop.wakeup();
   }
 
@@ -429,7 +438,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     try {
       while (!detached && !stopped && !closing) {
         try {
-          runIteration(current.ioLoop);
+          runIteration(current);
           detached = onDemand && !closing && detachIfIdle(current);
         } catch (Throwable exception) {
           reportException(exception);
@@ -453,7 +462,8 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     }
   }
 
-  private void runIteration(ManualIoEventLoop ioLoop) {
+  private void runIteration(LoopThread current) {
+    ManualIoEventLoop ioLoop = current.ioLoop;
     long pollStartNanos = getNanos();
     long timerDelayNanos = timers.getNextDeadlineNanos() - pollStartNanos;
     boolean timerDue = timerDelayNanos <= 0;
@@ -464,6 +474,8 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     } else {
       ioLoop.run(Math.min(timerDelayNanos, MAX_POLL_TIMEOUT_NANOS));
     }
+    long pollEndNanos = pacingEnabled ? getNanos() : 0;
+    ownTaskQueued = false;
     runQueuedTasks();
     if (paced) {
       runBatchTasks(); // The sync starts before the clients' calls are evaluated.
@@ -477,6 +489,9 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
       }
     }
     runDeferredTasks();
+    if (pacingEnabled && !stopped && getNanos() - pollEndNanos >= MIN_SECOND_POLL_AGE_NANOS) {
+      runSecondPoll(current);
+    }
     long wakeNanos = pacingEnabled ? pacer.computeWakeNanos(pollStartNanos, getNanos()) : 0;
     boolean batching = pacer.isPacing() && !closing;
     if (!batching && !batchTasks.isEmpty()) {
@@ -490,6 +505,20 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         LockSupport.parkNanos(wakeNanos - getNanos());
       }
     }
+  }
+
+  /**
+   * Adds to this iteration's writes the answers to what peers and workers have sent during its
+   * evaluation. A call passes a loop three to six times, and new calls can wait for the next
+   * poll. See journal/second-poll.md.
+   */
+  private void runSecondPoll(LoopThread current) {
+    current.pollPeers();
+    // A task of this loop continues long work, which must not delay the writes.
+    if (!ownTaskQueued) {
+      runQueuedTasks();
+    }
+    runDeferredTasks();
   }
 
   /**
