@@ -44,10 +44,7 @@ final class IterationPacer {
     return pacing;
   }
 
-  int callCount;
-
   void countRequest() {
-    callCount++;
     windowRequestCount++;
   }
 
@@ -68,7 +65,7 @@ final class IterationPacer {
       windowRequestCount = 0;
       windowStartNanos = nowNanos;
     }
-    long periodNanos = isContended() ? contendedPeriodNanos : io.tenure.runtime.Experiment.is('m') ? io.tenure.runtime.Experiment.get('m') * 1000 : MIN_PERIOD_NANOS;
+    long periodNanos = isContended() ? contendedPeriodNanos : MIN_PERIOD_NANOS;
     return pacing ? Math.max(nowNanos, startNanos + periodNanos - TIMER_SLACK_NANOS) : nowNanos;
   }
 

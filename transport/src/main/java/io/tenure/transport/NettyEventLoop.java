@@ -465,8 +465,6 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private void runIteration(LoopThread current) {
     ManualIoEventLoop ioLoop = current.ioLoop;
     long pollStartNanos = getNanos();
-    long t0 = System.nanoTime();
-    io.tenure.runtime.Experiment.selectVariant(t0);
     long timerDelayNanos = timers.getNextDeadlineNanos() - pollStartNanos;
     boolean timerDue = timerDelayNanos <= 0;
     // A paced loop has slept instead, and may hold output and tasks for this iteration.
@@ -479,7 +477,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     long pollEndNanos = pacingEnabled ? getNanos() : 0;
     ownTaskQueued = false;
     runQueuedTasks();
-    if (paced && !io.tenure.runtime.Experiment.is('n')) {
+    if (paced) {
       runBatchTasks(); // The sync starts before the clients' calls are evaluated.
     }
     // A timer runs only after a recent poll that started past its deadline. After a process pause,
@@ -491,7 +489,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
       }
     }
     runDeferredTasks();
-    if (pacingEnabled && !io.tenure.runtime.Experiment.is('o') && !stopped && getNanos() - pollEndNanos >= MIN_SECOND_POLL_AGE_NANOS) {
+    if (pacingEnabled && !stopped && getNanos() - pollEndNanos >= MIN_SECOND_POLL_AGE_NANOS) {
       runSecondPoll(current);
     }
     long wakeNanos = pacingEnabled ? pacer.computeWakeNanos(pollStartNanos, getNanos()) : 0;
@@ -501,17 +499,8 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
       runDeferredTasks();
     }
     if (!stopped) {
-      long t1 = System.nanoTime();
       network.flushPriorityConnections();
       network.flushConnections();
-      if (pacingEnabled && threadName.endsWith("-loop") && !threadName.startsWith("manager")) {
-        long t2 = System.nanoTime();
-        io.tenure.runtime.Experiment.addCount(t0, 0, 1);
-        io.tenure.runtime.Experiment.addCount(t0, 1, pacer.callCount);
-        io.tenure.runtime.Experiment.addCount(t0, 2, t2 - t0);
-        io.tenure.runtime.Experiment.addCount(t0, 3, t2 - t1);
-        pacer.callCount = 0;
-      }
       if (batching) {
         LockSupport.parkNanos(wakeNanos - getNanos());
       }
@@ -520,25 +509,15 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   /**
    * Adds to this iteration's writes the answers to what peers and workers have sent during its
-   * evaluation. A call passes a loop three to six times, and new calls can wait for the next
-   * poll. See journal/second-poll.md.
+   * evaluation. A call passes a loop three to six times, and new calls can wait for the next poll.
+   * See journal/second-poll.md.
    */
   private void runSecondPoll(LoopThread current) {
-    if (io.tenure.runtime.Experiment.is('e')) {
- runBatchTasks();
- }
- if (io.tenure.runtime.Experiment.is('p')) {
- current.ioLoop.runNow();
- } else {
- current.pollPeers();
- }
+    current.pollPeers();
     // A task of this loop continues long work, which must not delay the writes.
-    if (!ownTaskQueued || io.tenure.runtime.Experiment.is('a')) {
+    if (!ownTaskQueued) {
       runQueuedTasks();
     }
-    if (io.tenure.runtime.Experiment.is('w')) {
- runBatchTasks();
- }
     runDeferredTasks();
   }
 

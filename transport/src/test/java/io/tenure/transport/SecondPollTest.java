@@ -69,7 +69,8 @@ class SecondPollTest {
     runTask(LONG_TASK_NANOS, this::writeToSockets);
 
     assertThat(takeEvents(3))
-        .containsExactlyInAnyOrder("peer before write", "client after write", "gateway after write");
+        .containsExactlyInAnyOrder(
+            "peer before write", "client after write", "gateway after write");
   }
 
   @Test

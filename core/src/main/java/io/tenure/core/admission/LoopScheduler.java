@@ -60,7 +60,7 @@ public final class LoopScheduler {
 
   private void runRound() {
     long gapNanos = Math.min(loop.getNanos() - lastRoundEndNanos, MAX_GAP_NANOS);
-    long callNanos = Math.max(io.tenure.runtime.Experiment.is('s') ? io.tenure.runtime.Experiment.get('s') * 1000 : SLICE_NANOS, gapNanos / GAP_DIVISOR);
+    long callNanos = Math.max(SLICE_NANOS, gapNanos / GAP_DIVISOR);
     for (RunQueue runQueue : runQueues) {
       // The time between rounds is spent on calls too: on their input, replication and responses.
       runQueue.runSlice(

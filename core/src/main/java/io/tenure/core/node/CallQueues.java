@@ -101,9 +101,6 @@ final class CallQueues {
    * because a reading makes the CPU wait for all of its pending cache misses.
    */
   long getResponseNanos() {
-    if (io.tenure.runtime.Experiment.is('c')) {
- return loop.getNanos();
- }
     if (!responseNanosValid) {
       responseNanosValid = true;
       responseNanos = loop.getNanos();

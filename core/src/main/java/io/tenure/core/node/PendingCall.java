@@ -172,9 +172,6 @@ final class PendingCall implements ClientCall {
 
   @Override
   public byte[] allocateValueBuffer(int byteCount) {
-    if (io.tenure.runtime.Experiment.is('v')) {
- return new byte[byteCount];
- }
     valueBuffer = owner.queues.valueBuffers.acquireBuffer(byteCount);
     return valueBuffer;
   }

@@ -80,16 +80,6 @@ public final class RowPrefetcher {
       sum += cache.index.prefetchSlot(pendingHashes[i]);
     }
     // Each loop takes one step of the chain from a slot to a value, and has no branch on its loads.
-    if (io.tenure.runtime.Experiment.is('f')) {
-    for (int i = 0; i < count; i++) {
-      long address = cache.index.findFirstAddress(pendingHashes[i]);
-      if (address != RowIndex.NO_ADDRESS) {
-        sum += loadRowStart(cache.getSegment(address).array, RowCache.getOffset(address));
-      }
-    }
-    cache.prefetchedSum += sum;
-    return;
-    }
     int rowCount = 0;
     for (int i = 0; i < count; i++) {
       addresses[rowCount] = cache.index.findFirstAddress(pendingHashes[i]);

@@ -41,10 +41,6 @@ public final class MetricsRecorder {
         latencies.addFailure();
       } else {
         latencies.addLatency(latencyNanos);
-        int histogram = metric == Metric.GET ? 0 : metric == Metric.PUT ? 1 : metric == Metric.FENCED_PUT_REMOTE ? 2 : -1;
-        if (histogram >= 0) {
-          io.tenure.runtime.Experiment.addLatency(System.nanoTime() - latencyNanos, histogram, latencyNanos);
-        }
         if (!reply.isOk()) {
           latencies.addRejection();
         }
