@@ -49,7 +49,7 @@ On the virtual machines, no call on a key waited 1 s when one server lost power,
 | Two servers lose power | 1.0 and 1.2 s |
 | A server loses 10% of its packets | 1.7 s |
 | Clients reach a relay, but it does not reach the primary | 2.6 s, for gets of hot keys |
-| Two servers are cut off from the others within 90 s of a power loss of all | 1.0 s, but all 10 s in an earlier run, probably because the managers [wait during an outage](../docs/cluster-management.md#placement-and-repair) before they repair |
+| Two servers are cut off from the others within 90 s of a power loss of all | 1.0 s, but all 10 s in an earlier run, probably because the managers [wait during an outage](../docs/placement.md#repair) before they repair |
 | The clients cannot reach a primary that the other servers do reach | All 8 s: only servers report failures |
 
 ## Findings from runs
