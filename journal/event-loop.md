@@ -61,7 +61,7 @@ Put p50 in ms on the shared machine, one run per row.
 
 ## Low rates per node
 
-Six nodes in pairs on four CPUs, at Vorhaven's 2,400 calls/s per node, without TLS, on an idle machine. One run.
+Six nodes in pairs on four CPUs, at the full-size fleet's 2,400 calls/s per node, without TLS, on an idle machine. One run.
 
 | Variant | CPU per operation, µs: total, loops, journals | Wake-ups of loops per operation | Loops' wait for a CPU, µs per operation | Get p50 / p99, ms | Remote fenced put |
 | --- | --- | --- | --- | --- | --- |

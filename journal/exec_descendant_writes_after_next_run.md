@@ -1,6 +1,6 @@
 # A descendant of `feed --exec` overwrote newer output
 
-`exec_descendant_writes_after_next_run` was found by an earlier review (KB18), and reproduced by a model tester. A child under `setsid -w` or `su -c` survived
+`exec_descendant_writes_after_next_run` was found by an earlier review, and reproduced by a model tester. A child under `setsid -w` or `su -c` survived
 SIGTERM to the feed, and wrote its old batch after the next run.
 
 **Cause.** A guard script selected processes by their session id.

@@ -2,7 +2,7 @@
 
 ## Questions for 24 machines
 
-One machine has no network delay, no machine that is slower than the others, no real power loss, and no room for 24 nodes with Vorhaven's data per node.
+One machine has no network delay, no machine that is slower than the others, no real power loss, and no room for 24 nodes with the full size's data per node.
 The faults last ran on a fleet at 81454e76, before heartbeats, the classifier, record ages, shared peer connections, pacing and placement by bytes.
 
 1. Do real delays and starved machines still cause evictions, lost leases and feed lag, while calm and under `faults`?

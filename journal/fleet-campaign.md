@@ -2,7 +2,7 @@
 
 ## Problem
 
-Small replicas had hidden the stalls of rebuilds, and a run on 115 machines is too expensive for finding faults. So `tools/fleet` first ran Vorhaven's load and data
+Small replicas had hidden the stalls of rebuilds, and a run on 115 machines is too expensive for finding faults. So `tools/fleet` first ran the full size's load and data
 per node on 24 nodes: 12 servers, 6 worker machines with a gateway each and 3 reader machines, all with four cores. It used TLS, 1,920 clients, 56,000 operations/s,
 80 GB of data and `retention_bytes=512MiB`. Each scenario ran once, on a build between 631734bc and bc9ddce8. The machines are virtual and their speed varies.
 

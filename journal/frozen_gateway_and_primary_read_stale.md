@@ -1,6 +1,6 @@
 # A gateway that was frozen with a primary read a stale value
 
-`frozen_gateway_and_primary_read_stale` was found by an earlier review (KB15), and reproduced by a model tester. A machine with a node and a gateway was frozen
+`frozen_gateway_and_primary_read_stale` was found by an earlier review, and reproduced by a model tester. A machine with a node and a gateway was frozen
 for 1.3 s. A get then returned a version that the new primary had already overwritten.
 
 **Cause.** The primary checks its read lease against the caller's estimate of its clock. If both clocks stop, both see exactly what they see without a freeze.

@@ -3,7 +3,7 @@
 Found by a model tester of the core. An acquisition and a claim were in flight when their partition stopped committing for 65 s. Their records committed afterwards, and both locks stayed held for half an hour.
 
 **Cause.** Only the reply has the lease id, and the client asked for it for 30 s after the timeout. Asking for longer would not help, because the primary discards the request id after 90 s.
-The same gap followed any other unknown outcome, such as a discarded origin, and a claim that was repeated across a restart of all replicas. That may explain KB48, which was not reproduced.
+The same gap followed any other unknown outcome, such as a discarded origin, and a claim that was repeated across a restart of all replicas. That may explain an earlier report, which was not reproduced.
 
 **Fix.** The client then sends a cancellation with the call's secret instead of a lease id, and repeats it until it is answered or the lease must have ended. The primary looks for that secret among the locks with the
 name or the claim's prefix, and releases nothing else. A node of an earlier build finds no such lease, and does nothing.

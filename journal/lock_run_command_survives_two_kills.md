@@ -1,6 +1,6 @@
 # The command of `lock run` outlived its supervisors
 
-`lock_run_command_survives_two_kills` was found by an earlier review (KB12), and reproduced by a model tester. After SIGKILL to `tenure`, the watchdog and
+`lock_run_command_survives_two_kills` was found by an earlier review, and reproduced by a model tester. After SIGKILL to `tenure`, the watchdog and
 the runner, the command worked on under the next holder.
 
 **Cause.** Only processes enforced the deadline.

@@ -2,7 +2,7 @@
 
 Found by a model tester of locks and the Java client. One thread called `deletePrefixAsync("{plan}/")` and then `putAsync("{plan}/step-1")`, and 400 of 400
 acknowledged puts were deleted. In the other order the key survived. A model's design review found by reading that a role which may write only part
-of the prefix got `NOT_AUTHORIZED`, which means "no effect", after keys had been deleted (KB41).
+of the prefix got `NOT_AUTHORIZED`, which means "no effect", after keys had been deleted.
 
 **Cause.** The deletion began with a scan, which is an unordered read, and started its deletes from the scan's callback, behind every write called in between.
 Its result counted only whole pages, and took the code of the first failure.

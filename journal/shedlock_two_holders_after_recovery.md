@@ -1,6 +1,6 @@
 # Two tasks held one ShedLock lock after a recovery
 
-Known from the documentation, and reproduced by a model tester of the known bugs (KB10). A forced recovery or a restore lost the key of a running task's lock, and a second task took it seconds later.
+Known from the documentation, and reproduced by a model tester of the known bugs. A forced recovery or a restore lost the key of a running task's lock, and a second task took it seconds later.
 A Tenure lock in the same partition was refused for an hour.
 
 **Cause.** The provider created its key with `ifAbsent`, which the holdoff on grants does not cover.

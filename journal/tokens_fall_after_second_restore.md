@@ -1,6 +1,6 @@
 # Tokens fell at the second restore of a backup
 
-`tokens_fall_after_second_restore` was found by an earlier review (KB13), and reproduced by a model tester in three ways: a slow clock at `init`, a slow clock
+`tokens_fall_after_second_restore` was found by an earlier review, and reproduced by a model tester in three ways: a slow clock at `init`, a slow clock
 at a forced recovery, and a restart of the first restored cluster within 16 s.
 
 **Cause.** Only the clock index orders restores. A slow clock made `init` start below the earlier restore, or made a recovery skip 2^40 ahead of the later one. A restart skipped the

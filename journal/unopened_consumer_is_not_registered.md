@@ -1,6 +1,6 @@
 # A consumer of 0.1.0 was unknown to the managers
 
-Stated in [the journal of consumers](consumer-steps.md#a-lost-definition) (KB9), and not reproduced on real processes. A forced recovery that loses a consumer's definition is noticed only if the managers know its name.
+Stated in [the journal of consumers](consumer-steps.md#a-lost-definition), and not reproduced on real processes. A forced recovery that loses a consumer's definition is noticed only if the managers know its name.
 They learned of a consumer of release 0.1.0 only when an instance opened after the upgrade. Until then, a recovery from a replica older than the consumer let it start anew.
 
 **First fix.** Every listing registers such a consumer: `tenure status`, which the upgrade steps call for, `consumer list`, and each scrape of the consumers' metrics. A key then records the registration, because

@@ -1,6 +1,6 @@
 # `untilCaughtUp` trusted the cursors of a dead instance
 
-Known from reading (KB19), and reproduced by a model tester of the known bugs. An instance with application cursors was killed, and its output restored to empty. A new instance with `--until-caught-up`
+Known from reading, and reproduced by a model tester of the known bugs. An instance with application cursors was killed, and its output restored to empty. A new instance with `--until-caught-up`
 exited with 0 after a second, with none of the 40 changes.
 
 **Cause.** The dead instance still owned the shards. The new one judged them by the cluster's copies of the cursors, which a restore of the output does not change.

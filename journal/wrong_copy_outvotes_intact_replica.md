@@ -1,6 +1,6 @@
 # A wrong replica and its copy outvoted the intact one
 
-Known from reading the scrub (KB8), and listed by a model tester of the known issues. A row that is wrong but has a valid checksum, as after a lost write, travels in a snapshot. At the next scrub
+Known from reading the scrub, and listed by a model tester of the known issues. A row that is wrong but has a valid checksum, as after a lost write, travels in a snapshot. At the next scrub
 the source and its copy agreed, and the only intact replica was deleted.
 
 **Cause.** The vote counted replicas, but a copy is no independent evidence.
