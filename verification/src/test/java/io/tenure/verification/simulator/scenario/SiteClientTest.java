@@ -83,7 +83,7 @@ class SiteClientTest {
     sites.pair.promoteStandby();
 
     CompletableFuture<Long> put = client.putAsync("key", "value");
-    cluster.runFor(Duration.ofSeconds(2));
+    cluster.runFor(Duration.ofMillis(2_500)); // The poll starts after a stall of 2 s.
 
     assertThat(put).isCompleted();
   }
