@@ -25,8 +25,13 @@ on 14 cores of a machine whose other cores were busy, so only large differences 
 | --- | --- | --- | --- |
 | Calm | | 3.2 / 4.3 | 0.15 |
 | 82 partitions | After 44 s | Up to 8.1 / 10.7 | 0.32 |
+| 4,096 partitions, starts spread over 10 s; calm is 12 / 14 | After 23 s | **864 / 1,167** for 20 s, then 81 / 50 | 0.35 |
 
 The four changes were measured together only. `FeedFanOutTest` pins the pace and the count of reads.
+
+**With 4,096 partitions the others' p99 misses its limit of three times calm, and was worse than before.** The nodes were 20 to 40 s old and still compiling, with 1.95 of their two cores busy, so the feed's part is not known.
+A profile showed 6% of the loop in choosing the next stream and in counting backlogs. Turns are now a sorted map, and long backlogs are counted less often, but that has not been measured.
+Nor has a backlog of 60 s, which at the rate above would take 88 s: the only such run had a load average of 180 beside it, so the nodes got less than one core each, 8 million calls failed, and the lag fell to about 5 s.
 
 ## The lag on many machines
 
@@ -48,6 +53,8 @@ at 4,096 a frame has about as many ranges as changes, and each range cost three 
 
 With 49 readers or more, a node encoded a batch every 25 ms, and each stream sent its last four on every fourth tick. It now encodes one batch per 100 ms and sends it to all at once. A record waits as long as before,
 but a reader gets up to four times fewer ranges, and one array is encrypted 60 times while it is in the CPU's cache. The lag's p50 / p99 went from 63 / 124 to 72 / 136 ms.
+The feed's threads went from 0.27 to 0.15 cores, or 4.3 µs per operation. Other runs of e9d0a023 measured 4.8 µs, so the gain is not established. Encrypting from one shared native buffer would save at most the 6% of the
+socket thread that copies, and was not built.
 
 ## Stronger compression does not pay
 
