@@ -27,6 +27,8 @@ The model takes a partition for one linearizable log. The code has to put a log 
 - A lease from before the attachment can be longer than `max_lease_period`, so the holdoff record has the longest period that it ends.
 - After a forced promotion every partition of the old site has lost its seal. That raised the alarm of lost records in all of them, so it now needs a lost change.
 - A restarted standby counted its lag from 0, which understated the lost tail. It now starts from the age of its last record.
+- With a small `retention_bytes`, the records after a snapshot left the source before it was installed, for ever (1 of about 1,500 seeds). The source now holds them, as for a learner.
+- A follower that asked for history before its primary had any backed off for up to ten minutes. The primary now refuses until it has its own.
 - The simulator found that a new client whose first endpoint is a passive node used that connection for the active site's node with the same id (10 of 40 seeds).
 
 ## Not done

@@ -440,11 +440,11 @@ public final class FollowerStream {
       return;
     }
     heldAfterIndex = afterIndex;
-    long lowestIndex = afterIndex;
-    for (FollowerStream stream : primary.getMembership().getStreams()) {
-      lowestIndex = Math.min(lowestIndex, stream.heldAfterIndex);
-    }
-    store.holdRecords(log.getPartition(), lowestIndex);
+    primary.updateHold();
+  }
+
+  long getHeldAfterIndex() {
+    return heldAfterIndex;
   }
 
   private void orderSnapshot() {

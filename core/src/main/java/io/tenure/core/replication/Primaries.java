@@ -88,6 +88,10 @@ public final class Primaries {
     return lacksDiskSpace(primary) ? ErrorCode.DISK_FULL : null;
   }
 
+  void holdRecords(int partition, long afterIndex) {
+    logs.getStore().holdRecords(partition, afterIndex);
+  }
+
   boolean lacksDiskSpace(Primary primary) {
     return primary.getMembership().lacksDiskSpace(logs.getStore().isNearlyFull());
   }

@@ -8,6 +8,7 @@ import io.tenure.core.log.ReplicaLog;
 import io.tenure.core.replication.message.Acknowledgement;
 import io.tenure.core.state.PrimaryLog;
 import io.tenure.core.store.AgeSample;
+import io.tenure.core.store.LogStore;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.log.LogPosition;
@@ -42,6 +43,7 @@ public final class Primary implements PrimaryLog {
   /** Less is within P3's bound. */
   static final long MIN_MISSED_MICROS = TimeUnit.MILLISECONDS.toMicros(250);
 
+  private static final long STANDBY_HOLD_NANOS = TimeUnit.SECONDS.toNanos(15);
   private static final int NO_TICK_REQUEST = -1;
 
   private final NodeContext node;
@@ -89,6 +91,9 @@ public final class Primary implements PrimaryLog {
   /** While passive: the last record that every required member is known to have synced, or -1. */
   private long replicatedIndex = -1;
 
+  private long standbyHoldIndex = LogStore.NO_HOLD;
+  private long standbyHoldEndNanos;
+
   Primary(
       NodeContext node,
       Primaries primaries,
@@ -127,6 +132,7 @@ public final class Primary implements PrimaryLog {
   void close() {
     closed = true;
     windowShare.removeAllRecords();
+    holdRecordsForStandby(LogStore.NO_HOLD);
     for (FollowerStream stream : membership.getStreams()) {
       stream.close();
     }
@@ -202,6 +208,31 @@ public final class Primary implements PrimaryLog {
   /** Makes a scrub due on behalf of the standby. */
   public void requestScrub() {
     scrub.makeDue();
+  }
+
+  /** Returns the index after which records are held for a standby, or {@link LogStore#NO_HOLD}. */
+  public long getStandbyHoldIndex() {
+    return standbyHoldIndex;
+  }
+
+  /**
+   * Keeps the records after a standby's snapshot beyond the retention, as for a learner. The hold
+   * ends unless it is repeated within {@link #STANDBY_HOLD_NANOS}.
+   */
+  public void holdRecordsForStandby(long afterIndex) {
+    standbyHoldEndNanos = node.loop().getNanos() + STANDBY_HOLD_NANOS;
+    if (afterIndex != standbyHoldIndex) {
+      standbyHoldIndex = afterIndex;
+      updateHold();
+    }
+  }
+
+  void updateHold() {
+    long lowestIndex = standbyHoldIndex;
+    for (FollowerStream stream : membership.getStreams()) {
+      lowestIndex = Math.min(lowestIndex, stream.getHeldAfterIndex());
+    }
+    primaries.holdRecords(log.getPartition(), lowestIndex);
   }
 
   /** Returns whether fewer than two members have space beyond their reserves (R16). */
@@ -660,6 +691,9 @@ public final class Primary implements PrimaryLog {
     advisor.reviewMembership();
     membership.extendWindowIfDue();
     applySiteState();
+    if (standbyHoldIndex != LogStore.NO_HOLD && nowNanos >= standbyHoldEndNanos) {
+      holdRecordsForStandby(LogStore.NO_HOLD);
+    }
     if (serving) {
       requestTimeProofs();
     }

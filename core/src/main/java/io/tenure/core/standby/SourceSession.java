@@ -1,6 +1,7 @@
 package io.tenure.core.standby;
 
 import io.tenure.core.replication.Primary;
+import io.tenure.core.store.LogStore;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.log.LogRecord;
 import io.tenure.protocol.map.MapRequest;
@@ -101,6 +102,7 @@ final class SourceSession implements ConnectionHandler {
             && request.position().index() > primary.getLog().getAppliedIndex())) {
       addRefusal(partition, request.id(), CopyBatch.Status.REFUSED, 0);
     } else if (request.needsSnapshot() || isSnapshotPreferred(request, primary)) {
+      holdRecords(primary);
       addRefusal(
           partition, request.id(), CopyBatch.Status.SNAPSHOT, primary.getLog().getAppliedIndex());
     } else {
@@ -119,6 +121,15 @@ final class SourceSession implements ConnectionHandler {
                     .store()
                     .countRecords(request.partition(), 0, primary.getLog().getAppliedIndex())
                 > CopySource.MAX_INITIAL_RECORDS);
+  }
+
+  /** The standby repeats its subscription during the download, which continues the same hold. */
+  void holdRecords(Primary primary) {
+    long heldIndex = primary.getStandbyHoldIndex();
+    boolean effective =
+        heldIndex != LogStore.NO_HOLD
+            && heldIndex + 1 >= context.store().getFirstIndex(primary.getLog().getPartition());
+    primary.holdRecordsForStandby(effective ? heldIndex : primary.getLog().getAppliedIndex());
   }
 
   void endSubscription(SourceSubscription subscription, CopyBatch.Status status) {

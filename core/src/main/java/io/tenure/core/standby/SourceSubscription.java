@@ -3,6 +3,7 @@ package io.tenure.core.standby;
 import io.tenure.core.log.ReplicaLog;
 import io.tenure.core.replication.Primary;
 import io.tenure.core.replication.Replica;
+import io.tenure.core.store.LogStore;
 import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.log.LogRecord;
 import io.tenure.protocol.request.ClockRange;
@@ -157,6 +158,10 @@ final class SourceSubscription {
             ? MAX_ENTRY_BYTES
             : unacknowledgedRanges.isEmpty() ? MIN_WINDOW_BYTES : 0;
     List<LogRecord> records = takeRecords(maxBytes);
+    if (primary.getStandbyHoldIndex() <= sentIndex) {
+      primary.holdRecordsForStandby(
+          sentIndex == log.getAppliedIndex() ? LogStore.NO_HOLD : sentIndex);
+    }
     if (records.isEmpty() && maxBytes > 0 && sentIndex < log.getAppliedIndex()) {
       readStoredRecords(maxBytes);
       return null;
@@ -226,6 +231,9 @@ final class SourceSubscription {
           !hasPrimary()
               || (sentIndex + 1 >= replica.getTransfer().getHistoryFloor()
                   && replica.getTransfer().isRepairingHistory());
+      if (!recordMayReturn) {
+        session.holdRecords(primary);
+      }
       session.endSubscription(
           this, recordMayReturn ? CopyBatch.Status.REFUSED : CopyBatch.Status.SNAPSHOT);
     } else if (records.getFirst().getPreviousIndex() != sentIndex) {

@@ -86,6 +86,37 @@ class SiteCopyTest {
   }
 
   @Test
+  void continuesFromSnapshotThatOutlastsTheRetention() {
+    SiteScenario sites =
+        new SiteScenario(
+            spec -> {
+              spec.nodeSettings.retentionBytes = 1 << 10;
+              spec.nodeSettings.journalSegmentBytes = 2 << 10;
+              spec.nodeSettings.checkpointBytes = 4 << 10;
+            });
+    long endNanos = sites.cluster.getNanos() + Duration.ofSeconds(7).toNanos();
+    var _ = repeatPut(sites, endNanos);
+    sites.cluster.runFor(Duration.ofSeconds(1));
+    sites.pair.startStandby();
+    sites.pair.setLinkDelay(Duration.ofMillis(100));
+
+    sites.cluster.runUntil(sites.pair::isStandbyClosed, Duration.ofSeconds(5));
+
+    sites.cluster.runFor(Duration.ofSeconds(1));
+    assertThat(sites.pair.getActive().getPrimary(0).getFirstRetainedIndex(0))
+        .isGreaterThan(sites.cluster.getCommittedLog(0).getLastIndex() - 500);
+  }
+
+  private static CompletableFuture<Boolean> repeatPut(SiteScenario sites, long endNanos) {
+    return sites.cluster.getNanos() >= endNanos
+        ? CompletableFuture.completedFuture(true)
+        : sites
+            .client
+            .putAsync(sites.createKey(0, "key"), new byte[500])
+            .thenCompose(_ -> repeatPut(sites, endNanos));
+  }
+
+  @Test
   void promotesNoDecisionWithoutItsIntent() {
     SiteScenario sites = SiteScenario.startSites();
     sites.blockCopy(0);

@@ -55,6 +55,13 @@ final class SiteVariants {
                 "SiteSwitchoverTest.expiresKeyOnTimeAtTheOtherSite")
             .replaceSource(
                 COPIER, "source.entry.timeMicros() +", "source.entry.timeMicros() + 60_000 +"),
+        new BrokenVariant(
+                "A source holds no records after a standby's snapshot",
+                "SiteCopyTest.continuesFromSnapshotThatOutlastsTheRetention")
+            .replaceSource(
+                PRIMARY,
+                "long lowestIndex = standbyHoldIndex;",
+                "long lowestIndex = Long.MAX_VALUE;"),
         new BrokenVariant("A failover ends a seal", SEAL_TEST)
             .replaceSource(PRIMARY, "|| siteRecords.isSealInForce(replica.getSite())", ""),
         new BrokenVariant("A sealed primary keeps serving", SEAL_TEST)
