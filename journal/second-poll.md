@@ -48,6 +48,16 @@ Cells are the median slot's p50 / p90 in ms.
 - A third, noisier run at 27,500 had the worst medians with a second poll of all sockets (a get's 3.7 ms against 3.0), and no gain from evaluation slices of 300 µs.
 - **The run at 35,000 missed the limits.** It served every call, but its p99s were 55 to 77 ms. Of its 46 slow seconds, the host or a late generator explains 20.
 
+## Other workloads
+
+These ran once at 14bb0e1d on 14 CPUs of a machine whose load average was near 200, so they show failures and little else.
+
+| Workload | Result |
+| --- | --- |
+| One put at a time, median in ms | 2.14, between e9d0a023's 2.18 and 2.11 |
+| `bench/stress greedy-gets large-gets` | The calm client's p99 rose 1.5 and 2.3 times. `greedy-puts` did not end within the run's time |
+| `bench/cliffs --duration 12 value-16B` | A capacity of 161,000 per second, and no failure at 80% of it |
+
 ## What is left
 
 A call costs the loop about 11.3 µs at 35,000 per core, without its writes, against a budget of 12.5 µs with them at 40,000. So 40,000 is served, but not inside the limits. The largest terms that no local change removes:
