@@ -65,11 +65,6 @@ final class IterationPacer {
       windowRequestCount = 0;
       windowStartNanos = nowNanos;
     }
-    long forcedNanos = io.tenure.runtime.Switches.getValue(3) * 1000;
-    if (forcedNanos != 0) {
-      pacing = forcedNanos > 0;
-      return pacing ? Math.max(nowNanos, startNanos + forcedNanos - TIMER_SLACK_NANOS) : nowNanos;
-    }
     long periodNanos = isContended() ? contendedPeriodNanos : MIN_PERIOD_NANOS;
     return pacing ? Math.max(nowNanos, startNanos + periodNanos - TIMER_SLACK_NANOS) : nowNanos;
   }

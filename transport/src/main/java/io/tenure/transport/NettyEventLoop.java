@@ -79,7 +79,6 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private @Nullable SocketThreads socketThreads;
   private boolean pacingEnabled;
   private boolean closing;
-  private long lastBatchNanos;
   private boolean timersPostponed;
 
   /** Whether the loop's own thread has queued a task since its first poll of this iteration. */
@@ -478,8 +477,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     long pollEndNanos = pacingEnabled ? getNanos() : 0;
     ownTaskQueued = false;
     runQueuedTasks();
-    if (paced && !batchTasks.isEmpty() && pollStartNanos - lastBatchNanos >= io.tenure.runtime.Switches.getValue(4) * 1000) {
-      lastBatchNanos = pollStartNanos;
+    if (paced) {
       runBatchTasks(); // The sync starts before the clients' calls are evaluated.
     }
     // A timer runs only after a recent poll that started past its deadline. After a process pause,

@@ -46,8 +46,7 @@ final class ProgressPrinter implements ProgressListener {
       long leasesLost,
       long connectionsReopened,
       double answerP99Ms,
-      long slowAnswers,
-      double answerP50Ms) {
+      long slowAnswers) {
     static Second summarize(TimelineRow row) {
       Latencies operations = row.sumMetrics(Metric::isOperation);
       Latencies service = row.sumMetrics(Metric::isServiceLatency);
@@ -62,8 +61,7 @@ final class ProgressPrinter implements ProgressListener {
           row.losses().leaseCount(),
           row.losses().connectionCount(),
           service.getAnswerPercentileMillis(99),
-          service.countAnswersOver(Duration.ofSeconds(1)),
-          service.getAnswerPercentileMillis(50));
+          service.countAnswersOver(Duration.ofSeconds(1)));
     }
   }
 

@@ -124,7 +124,7 @@ public final class LocalCluster implements AutoCloseable {
       }
       arguments.addAll(securityArguments);
       nodes.add(
-          new LocalProcess(directory.getPath().resolve(name), address, javaOptions.stream().map(o -> o.replace("%n", name)).toList(), arguments));
+          new LocalProcess(directory.getPath().resolve(name), address, javaOptions, arguments));
     }
     for (LocalProcess process : getProcesses()) {
       process.putEnvironment(Map.of(LocalProcess.EXIT_WITH_PARENT, "true"));

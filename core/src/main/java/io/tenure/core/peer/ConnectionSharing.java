@@ -47,8 +47,7 @@ final class ConnectionSharing {
       windowStartNanos = nowNanos;
       savedWriteCount = 0;
     }
-    long forced = io.tenure.runtime.Switches.getValue(2);
-    if (forced < 0 || (!due && forced == 0)) {
+    if (!due) {
       return null;
     }
     PeerConnection target = offered;

@@ -26,7 +26,6 @@ import io.tenure.runtime.CloseReason;
 import io.tenure.runtime.GrowingTimeout;
 import io.tenure.runtime.MalformedDataException;
 import io.tenure.runtime.Message;
-import io.tenure.runtime.Switches;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.Objects;
@@ -267,63 +266,6 @@ public final class PeerLink implements FollowerLink {
 
   @Override
   public boolean isWritable() {
-    return !isHeld() && isConnectionWritable();
-  }
-
-  private boolean holding;
-  private boolean pingHeld;
-  private boolean outputHeld;
-  private boolean releaseDeferred;
-  private long holdEndNanos;
-  private io.tenure.runtime.@Nullable ScheduledTask holdTimer;
-
-  private boolean isHeld() {
-    return holding && connection != null && !connection.hasQueuedFrames();
-  }
-
-  private void startHold() {
-    long holdNanos = Switches.getValue(0) * 1000;
-    holding = holdNanos > 0;
-    if (holding) {
-      holdEndNanos = node.loop().getNanos() + holdNanos;
-    }
-  }
-
-  private void awaitRelease() {
-    if (!outputHeld) {
-      outputHeld = true;
-      long delayNanos = holdEndNanos - node.loop().getNanos();
-      if (delayNanos <= 0) {
-        deferRelease();
-      } else {
-        holdTimer = node.loop().schedule(delayNanos, this::deferRelease);
-      }
-    }
-  }
-
-  private void deferRelease() {
-    if (outputHeld && !releaseDeferred) {
-      releaseDeferred = true;
-      node.loop().defer(this::release);
-    }
-  }
-
-  private void release() {
-    releaseDeferred = false;
-    outputHeld = false;
-    holding = false;
-    if (holdTimer != null) {
-      holdTimer.cancel();
-      holdTimer = null;
-    }
-    handleWritable();
-    if (pingHeld) {
-      pingHeld = false;
-      sendPing();
-    }
-  }
-
-  private boolean isConnectionWritable() {
     return connection != null
         && connection.isWritable()
         && (resumingStreams || blockedStreams.isEmpty());
@@ -332,9 +274,6 @@ public final class PeerLink implements FollowerLink {
   @Override
   public void awaitWritable(FollowerStream stream) {
     blockedStreams.add(stream);
-    if (holding) {
-      awaitRelease();
-    }
   }
 
   @Override
@@ -364,7 +303,7 @@ public final class PeerLink implements FollowerLink {
   }
 
   boolean trySendGrantQuery(Message query) {
-    boolean accepted = established && hasFeature(WireSupport.GRANT_QUERIES) && connection != null && connection.isWritable();
+    boolean accepted = established && hasFeature(WireSupport.GRANT_QUERIES) && isWritable();
     if (accepted) {
       send(query);
     }
@@ -377,16 +316,12 @@ public final class PeerLink implements FollowerLink {
 
   void recordWrite() {
     commitNotices.recordWrite();
-    deferRelease();
   }
 
   /** Sends {@code message}, or drops it if there is no connection. */
   private void send(Message message) {
     if (connection != null) {
       sharing.countSavedWrite(connection);
-      if (Switches.getValue(1) == 1 && !connection.hasQueuedFrames()) {
-        startHold();
-      }
       connection.send(message);
     }
   }
@@ -465,10 +400,6 @@ public final class PeerLink implements FollowerLink {
   }
 
   void handleTick(long nowNanos) {
-    if (Switches.getValue(2) < 0 && connection != null && connection.isAccepted()) {
-      disconnect();
-      connect();
-    }
     PeerConnection shared = sharing.takeConnection(connection, nowNanos);
     if (shared != null) {
       reconnectOn(shared);
@@ -544,9 +475,6 @@ public final class PeerLink implements FollowerLink {
       blockedStreams.removeFirst().sendRecords();
     }
     resumingStreams = false;
-    if (holding && !blockedStreams.isEmpty()) {
-      awaitRelease();
-    }
   }
 
   void handleClose(CloseReason reason) {
@@ -585,10 +513,6 @@ public final class PeerLink implements FollowerLink {
     long nowNanos = node.loop().getNanos();
     long roundTripNanos = nowNanos - pong.ping().sentNanos();
     delay.addRoundTrip(roundTripNanos, nowNanos);
-    if (Switches.getValue(1) == 0 && answeredPingSequence == lastPingSequence) {
-      holding = false;
-      deferRelease();
-    }
     awaitingSinceNanos = answeredPingSequence < lastPingSequence ? nowNanos : NOT_AWAITING;
     sampleDelay(pong, nowNanos);
     long offsetNanos = pong.clockNanos() - nowNanos;
@@ -638,16 +562,8 @@ public final class PeerLink implements FollowerLink {
   }
 
   private void sendPing() {
-    if (isHeld()) {
-      pingHeld = true;
-      awaitRelease();
-      return;
-    }
     pingDeferred = false;
     if (established && connection != null) {
-      if (Switches.getValue(1) == 0) {
-        startHold();
-      }
       lastPingSequence = peers.takePingSequence();
       lastPingNanos = node.loop().getNanos();
       awaitingSinceNanos = Math.min(awaitingSinceNanos, lastPingNanos);
