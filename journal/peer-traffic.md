@@ -72,3 +72,33 @@ The CPU falls by 7% and the latency stays, because a pong then waits for the ite
 
 - **Each pong checked every partition that had a waiting read.** A reply queue now waits on one link, for one ping (`PongWaiters`). A queue per node would save one more check per read, but needs a second path for changes of membership.
 - **One frame for all partitions was not built.** The time is in copying and checking the records, and in each partition's objects. The frames' headers and their dispatch are about 1%, and they already share one write.
+
+## Holding a link's writes
+
+At 2,400 calls/s per node, sockets take about 45% of a loop, and its logic runs from cold caches. No message can go without weakening R8, so the attempt was to merge more of them:
+a link holds its pings and appends while a ping is unanswered, unless the connection is written anyway or a limit has passed. The commit "Try holding a link's writes until its pong" has it, and the next one reverts it.
+
+Forty nodes on 25 CPUs of an idle machine, after 70 s. Variants alternated every 3 s within one run, three times each. CPU leaves out the compilers, which still took 2 to 4 cores. Packets include those of clients and readers.
+
+| Loop period | One connection; hold; sync interval | p50 / p99 of all calls, ms | Loops; journals, cores | µs per operation | Packets per operation |
+| --- | --- | --- | --- | --- | --- |
+| Default | | 10.1 / 110 | 9.7; 2.7 | 147 | 4.4 |
+| None | | 14.4 / 158 | 11.8; 3.1 | 168 | 4.4 |
+| None | Yes; 4 ms | 11.1 / 88 | 11.8; 3.1 | 171 | 4.4 |
+| 1 ms | | 12.2 / 125 | 9.6; 2.7 | 145 | 4.2 |
+| 1 ms | Yes; 4 ms | 9.2 / 107 | 9.2; 2.8 | 140 | 3.8 |
+| 1 ms | Yes; none; 2 ms | 6.1 / 131 | 9.2; 2.5 | 135 | 4.3 |
+| 2 ms | Yes; 8 ms; 4 ms | 9.7 / 81 | 8.2; 1.7 | 120 | 3.5 |
+
+- **The hold saves a tenth of the packets, and no CPU that can be told from noise.** On a network with round trips of 3 ms it would add up to one of them to each call, which was not measured. It was dropped.
+- The period and the sync interval save more. But at 2 and 4 ms they miss 100 µs, and leave a fenced put no room for a p99 of 15 ms. **Both targets are missed.**
+- These p99s are partly the generator's, which was 2 to 35 ms late.
+
+A second benchmark ran the readers in their own process, with 22 CPUs for the servers and a ramp of 20 s. The compilers still took 7 cores at the end, so neither cluster was warm. One run each:
+
+| Commit | p50 / p99 of all calls, ms | Loops; journals, cores | Failed calls | Evictions |
+| --- | --- | --- | --- | --- |
+| 81454e76, seconds 55 to 70; 70 to 85 | 30 / 232; 19 / 138 | 10.2; 2.3 | 13,590 | 1,151 |
+| This one with its switches off, seconds 50 to 70; 70 to 124 | 65 / 647; 54 / 521 | 10.2; 2.1 | 187,940 | 6 |
+
+The CPU is equal, but **this commit was slower, for an unknown cause.** Evictions may have relieved the old one of its slowest nodes. The other variants had a p50 of 33 to 49 ms in that run.

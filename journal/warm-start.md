@@ -14,9 +14,63 @@ A node carries about half of its load until its code is compiled. Three nodes wi
 
 JDK 25.0.3 stores no profiles and no linked classes under ZGC. G1's median pause was 7 ms, against a limit of 10 ms for the p99. The synthetic load delays each start by 12 s, after which one node needed 81 snapshots.
 
+## Forty cold nodes
+
+Forty nodes with 4,096 partitions shared 25 CPUs of an otherwise idle machine, and the generator offered 94,500 operations/s from the other seven. Such a start had failed 3.2 of 8 million calls.
+`bench/recovery --costs` now shows who has the CPUs. **Every row is one run.** They are of two benchmarks, on the commit "Try holding a link's writes until its pong" with its switches off.
+
+| Nodes | Generator | Seconds | Failed calls | Loops; C2, cores in the first 10 s | Remark |
+| --- | --- | --- | --- | --- | --- |
+| Default | 4 GB, three event loops | 30 | 211,723 | 9.6; 8.9 | |
+| Default | 4 GB, four loops | 70 | 936,287 | 8.4; 10.5 | The generator was 250 to 540 ms late throughout |
+| Default | 4 GB, six clients and loops | 30 | 364,120 | 7.8; 11.5 | The same |
+| C1 only | 4 GB, four loops | 30 | 0 | 12.1; 0 | A quarter more CPU in the loops, for ever |
+| C2 at `SCHED_IDLE`, huge pages | 4 GB, four loops | 80 | 59,136 | 10.5; 7.3 | 2,375 evictions and 330 failovers: the priority inversion |
+| G1, huge pages | 4 GB, four loops | 80 | 0 | 10.4; 8.2 | |
+| Default, one killed after 25 s | 12 GB, eight loops | 40 | 390,113 | 10.4; 7.0 | The host took 38 CPU-seconds. The generator was at most 32 ms late |
+| **Less inlining,** one killed after 25 s | 12 GB, eight loops | 40 | 6,843 | 10.4; 6.4 | All between 10 and 20 s. The p99 was 76 ms after 30 s. 191 evictions, which include the killed node's |
+
+No run lost a lease. There are two causes:
+
+1. **C2 takes a third of the CPUs for over a minute,** about 19 s per node, and a backlog forms in the first 10 s.
+2. **The generator did not recover from that backlog.** The nodes' loops fell to 5 of 25 cores, while its two young-generation workers ran all the time and its loops were blocked for half of it.
+   Its 60 readers copy each value three times, which extrapolates to 3.3 GB/s, and a young collection takes a second once a backlog is live. So these are probably allocation stalls.
+   It also had three event loops for four clients. The launcher now sizes both by `--scale`. That is a change of method and no gain, and 81454e76 was not run again with it.
+
+A wrong guess: that the one loop with two clients was the limit. More loops alone made it worse.
+
+## Options of the JVM
+
+Sixteen nodes on 11 CPUs of a busy machine, at the same rate per node. Each variant ran on three or four nodes of one cluster. Cells are CPU-seconds per node since its start, preload included; differences under 10% are noise.
+
+| Variant | Loop, first 5 s | Loop, all | C2, all | Collector |
+| --- | --- | --- | --- | --- |
+| *60 s:* ZGC | 4.4 | 17.9 | 17.1 | 1.0 |
+| ZGC, C1 only | 4.1 | 19.4 | 0 | 1.1 |
+| Generational Shenandoah, huge pages | 4.5 | 17.9 | 23.5 | 3.7 |
+| The same with a trained cache | 3.1 | 16.1 | 23.9 | 3.6 |
+| G1, huge pages, a trained cache | 2.9 | 14.4 | 15.6 | 0.7 |
+| *70 s:* ZGC | 4.8 | 19.1 | 19.2 | 1.2 |
+| Five times C2's thresholds | 5.5 | 20.6 | 12.0 | 1.3 |
+| C1 without profiling while C2 has a queue (`Tier3DelayOn=1`, `Tier3DelayOff=0`) | 4.9 | 18.5 | 16.9 | 1.2 |
+| Huge pages | 4.8 | 18.1 | 17.9 | 1.1 |
+| **Less inlining** (`InlineSmallCode=1000`, `FreqInlineSize=150`) | 4.8 | 18.0 | 10.2 | 1.3 |
+
+- A trained cache saves about 1.5 s of a loop, nearly all by the fifth second, and little or none of C2's work: it holds profiles, not code.
+- G1 with a young generation of 48 MB and one worker still paused for 9 to 12 ms at the median, at 25,000 per core on a busy machine, and calls failed.
+- On 20 of 40 nodes, huge pages saved 2% of the loops' CPU.
+
+Less inlining at 32,500 per core, beside the default on an idle machine, with 0.5 GB and the halves swapped:
+
+| Two runs | Put p50, ms | Loops, µs per operation |
+| --- | --- | --- |
+| Default | 5.0; 3.5 | 13.9; 13.8 |
+| Less inlining | 5.1; 4.0 | 13.8; 14.3 |
+
 ## Decision
 
-Nodes keep ZGC, without a cache. No JDK later than 25 was available from Debian or conda-forge. A cache belongs to one JDK build and one set of jars, so each installation would have to train its own under load.
+- Nodes keep ZGC, without a cache. Shenandoah costs more than its cache saves, so it was not run in the production shape. No JDK later than 25 is available from Debian or conda-forge.
+- Less inlining may cost a saturated loop a few percent, so only `tenure dev` uses it, when its nodes outnumber the CPUs. A host's nodes share one JVM, and so compile once.
+- Short commands do gain from a cache, which is [a step of the installation](command-latency.md#start-up).
 
-**The comparison with Shenandoah is still open.** Caches of 68 MB were trained under generational Shenandoah and under G1, by running `bench/capacity` with `-XX:AOTCacheOutput` and ending the nodes with SIGTERM.
-Neither measured run had a result within the 155 s that the attempt had, for an unknown reason. ZGC, beside them, refused 627,705 calls in one cold start at 105,000 a second, with a cold generator on only four CPUs.
+**The target of no failed call is missed.** The remaining failures were not traced; they may be the client's shedder, which goes on refusing calls that wait 150 ms once it has started.
