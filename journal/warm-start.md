@@ -17,7 +17,7 @@ JDK 25.0.3 stores no profiles and no linked classes under ZGC. G1's median pause
 ## Forty cold nodes
 
 Forty nodes with 4,096 partitions shared 25 CPUs of an otherwise idle machine, and the generator offered 94,500 operations/s from the other seven. Such a start had failed 3.2 of 8 million calls.
-`bench/recovery --costs` now shows who has the CPUs. **Every row is one run.** They are of two benchmarks, on the commit "Try holding a link's writes until its pong" with its switches off.
+`bench/recovery --costs` now shows who has the CPUs. **Every row is one run.** They are of two benchmarks, on two bases of the commit "Try holding a link's writes until its pong", with its switches off.
 
 | Nodes | Generator | Seconds | Failed calls | Loops; C2, cores in the first 10 s | Remark |
 | --- | --- | --- | --- | --- | --- |
@@ -28,7 +28,7 @@ Forty nodes with 4,096 partitions shared 25 CPUs of an otherwise idle machine, a
 | C2 at `SCHED_IDLE`, huge pages | 4 GB, four loops | 80 | 59,136 | 10.5; 7.3 | 2,375 evictions and 330 failovers: the priority inversion |
 | G1, huge pages | 4 GB, four loops | 80 | 0 | 10.4; 8.2 | |
 | Default, one killed after 25 s | 12 GB, eight loops | 40 | 390,113 | 10.4; 7.0 | The host took 38 CPU-seconds. The generator was at most 32 ms late |
-| **Less inlining,** one killed after 25 s | 12 GB, eight loops | 40 | 6,843 | 10.4; 6.4 | All between 10 and 20 s. The p99 was 76 ms after 30 s. 191 evictions, which include the killed node's |
+| **Less inlining,** one killed after 25 s | 12 GB, eight loops | 40 | 6,843 | 10.4; 6.4 | All between 10 and 20 s. The p99 was 76 ms after 30 s. 191 evictions, not traced to their nodes |
 
 No run lost a lease. There are two causes:
 
