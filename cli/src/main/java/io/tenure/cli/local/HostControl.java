@@ -73,6 +73,16 @@ public final class HostControl {
     return target;
   }
 
+  /** Throws if the target can start only with other nodes that {@code host stop} keeps down. */
+  public void checkStartable() throws IOException {
+    StopMarker marker = new StopMarker(process.getDirectory());
+    if (!process.equals(target) && (marker.isRequested() || marker.isConfirmed())) {
+      throw new IllegalArgumentException(
+          "the process of %s is stopped; run 'tenure host start %s', after 'tenure host stop' for each node that must stay down"
+              .formatted(target.getName(), process.getName()));
+    }
+  }
+
   /** Returns once the target has exited, and will stay down. */
   public void stopProcess() throws IOException, InterruptedException {
     stopServer(target);

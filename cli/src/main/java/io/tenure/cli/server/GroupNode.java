@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 final class GroupNode implements Restarter.Server {
   private static final Logger LOG = LoggerFactory.getLogger(GroupNode.class);
 
-  /** Prints a run's failure, and returns its exit code. */
+  /** Logs a run's failure, and returns its exit code. */
   interface FailureReporter {
     int reportFailure(Exception failure) throws Exception;
   }

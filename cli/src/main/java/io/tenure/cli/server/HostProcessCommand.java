@@ -50,6 +50,7 @@ abstract class HostProcessCommand implements Callable<Integer> {
     HostControl control = new HostControl(file, host, processName, timeout);
     if (starts) {
       HostCheck check = new HostCheck(file, host, /* local= */ true); // Before anything is stopped.
+      control.checkStartable();
       check.checkSettings();
       check.checkProcess(
           switch (control.getProcess().getName()) {

@@ -16,12 +16,15 @@ import io.tenure.server.process.ThreadScheduler;
 import io.tenure.server.settings.SettingsBinder;
 import io.tenure.storage.state.NativeLibraries;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -172,11 +175,18 @@ final class NodeRunCommand implements ServerCommand {
     NativeLibraries.loadLibraries();
   }
 
-  /** Prints {@code failure}, and returns the exit code that it would give a single node. */
+  /** Logs {@code failure} on its node's thread, and returns the exit code that it would give a single node. */
   private int reportFailure(Exception failure) throws Exception {
     CommandLine command = spec.commandLine();
-    return command
-        .getExecutionExceptionHandler()
-        .handleExecutionException(failure, command, command.getParseResult());
+    StringWriter report = new StringWriter();
+    int exitCode =
+        command
+            .getExecutionExceptionHandler()
+            .handleExecutionException(
+                failure,
+                new CommandLine(CommandSpec.create()).setErr(new PrintWriter(report)),
+                command.getParseResult());
+    LoggerFactory.getLogger(NodeGroup.class).error("{}", report.toString().strip());
+    return exitCode;
   }
 }

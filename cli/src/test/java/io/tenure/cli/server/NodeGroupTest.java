@@ -109,6 +109,9 @@ class NodeGroupTest {
       startHost("a");
       waitUntil(() -> readLog().contains("node-1 exited with code 2 and is not restarted"));
     }
+    assertThat(readLog().lines())
+        .allMatch(line -> !line.startsWith("error:"))
+        .anyMatch(line -> line.contains("cannot listen") && line.contains("@a-1"));
     runHostCommand("start node-1").requireExitCode(ExitCodes.SUCCESS);
     long pid = readPid("node-1");
     assertThat(readPid("node-0")).isEqualTo(pid);
@@ -121,6 +124,8 @@ class NodeGroupTest {
     assertThat(directory.resolve("a/nodes/command")).content().contains("retention=2h");
 
     runHostCommand("stop nodes").requireExitCode(ExitCodes.SUCCESS);
+    assertThat(runHostCommand("restart node-0").requireExitCode(ExitCodes.INVALID_INPUT).errorOutput())
+        .contains("host start nodes");
     runHostCommand("stop node-1").requireExitCode(ExitCodes.SUCCESS);
     runHostCommand("start nodes").requireExitCode(ExitCodes.SUCCESS);
     assertThat(directory.resolve("a/node-0/pid")).exists();
