@@ -380,6 +380,7 @@ public final class LocalCluster implements AutoCloseable {
                     .toArray(CompletableFuture[]::new))
             .join();
       } catch (TenureException | CompletionException exception) {
+        checkPublishedCertificates(exception);
         if (System.nanoTime() - startNanos > timeout.toNanos()) {
           throw new IOException(
               "%d of %d partitions do not serve after %d s (logs are in %s): %s"
@@ -392,6 +393,18 @@ public final class LocalCluster implements AutoCloseable {
               exception);
         }
       }
+    }
+  }
+
+  /** The certificates of an earlier start can lack the published host, and none is overwritten. */
+  private void checkPublishedCertificates(RuntimeException failure) {
+    if (publishedHost != null
+        && security != null
+        && failure instanceof TenureException refusal
+        && refusal.getCode() == TenureException.Code.NOT_AUTHORIZED) {
+      throw new ConfigurationException(
+          "the certificates in %s do not fit --listen %s: %s. Issue node.pem and gateway.pem with 'tenure security certificate --hosts', or delete that directory and pass --secure, which replaces all credentials"
+              .formatted(security.path(), publishedHost.host(), refusal.getMessage()));
     }
   }
 

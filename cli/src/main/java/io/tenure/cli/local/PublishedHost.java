@@ -32,6 +32,7 @@ public record PublishedHost(String host, List<String> httpHostNames) {
           "--listen is '%s'; expected a host name or an IP address. The port is --base-port"
               .formatted(host));
     }
+    host = host.contains(":") ? "[" + removeBrackets(host) + "]" : host;
   }
 
   /** Returns the address that the gateway binds. */
@@ -68,9 +69,13 @@ public record PublishedHost(String host, List<String> httpHostNames) {
   List<String> listCertificateHosts(ClusterLayout layout) {
     List<String> hosts = new ArrayList<>(httpHostNames);
     if (!getListenAddress(layout).isWildcard()) {
-      hosts.add(host);
+      hosts.add(removeBrackets(host));
     }
     return hosts;
+  }
+
+  private static String removeBrackets(String host) {
+    return host.replace("[", "").replace("]", "");
   }
 
   List<String> listFirstNodeArguments(ClusterLayout layout) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tenure.cli.TenureCommand;
 import io.tenure.cli.common.ExitCodes;
 import io.tenure.cli.local.ClusterLayout;
+import io.tenure.cli.local.LocalCluster;
 import io.tenure.client.Change;
 import io.tenure.client.FeedOptions;
 import io.tenure.client.FeedReader;
@@ -22,6 +23,7 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -131,6 +133,20 @@ class DevCommandTest {
       reader.forEach(batch -> batch.changes().forEach(change -> keys.add(change.key())));
       assertThat(keys).containsExactlyInAnyOrder("a", "b");
     }
+  }
+
+  @Test
+  void refusesAPublishedHostThatItsCertificatesLack() throws Exception {
+    Path directory = temporaryDirectory.resolve("cluster");
+    LocalCluster.getSecurityDirectory(directory)
+        .initialize(List.of(), Instant.now().plus(Duration.ofDays(1)));
+    int basePort = ClusterLayout.createOnFreePorts(1, 1, 4).basePort();
+
+    Process dev =
+        startDev(
+            directory, "--nodes=1", "--partitions=4", "--listen=127.0.0.2", "--base-port=" + basePort);
+
+    assertThat(dev.waitFor()).isEqualTo(ExitCodes.INVALID_INPUT);
   }
 
   /** An orphan is alive until it is reaped, but has no command once it has exited. */
