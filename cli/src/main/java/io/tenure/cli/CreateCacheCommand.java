@@ -36,18 +36,22 @@ final class CreateCacheCommand implements Callable<Integer> {
     Path cacheFile = Path.of(cachePath);
     // A JVM does not verify the cache's contents, so it must never see a partial file.
     Path partialFile = Path.of(cachePath + "." + ProcessHandle.current().pid());
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> discardTraining(partialFile)));
     Files.write(partialFile, new byte[0]);
-    try {
       runTraining(partialFile);
       try (FileChannel channel = FileChannel.open(partialFile)) {
         channel.force(true);
       }
       Files.move(partialFile, cacheFile, StandardCopyOption.ATOMIC_MOVE);
-    } finally {
-      Files.deleteIfExists(partialFile);
-    }
     spec.commandLine().getOut().println(cacheFile);
     return 0;
+  }
+
+  /** Also runs at a signal. The training JVM writes a configuration file beside its output. */
+  private static void discardTraining(Path partialFile) {
+    ProcessHandle.current().descendants().forEach(ProcessHandle::destroyForcibly);
+    var _ = partialFile.toFile().delete();
+    var _ = Path.of(partialFile + ".config").toFile().delete();
   }
 
   private static void runTraining(Path outputFile) throws IOException, InterruptedException {
