@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.source.SourceRecord;
 import org.apache.kafka.connect.source.SourceTask;
@@ -29,6 +30,7 @@ public final class TenureSourceTask extends SourceTask {
   private Map<String, String> settings = Map.of();
   private @Nullable TenureClient client;
   private @Nullable ShardReader reader;
+  private volatile boolean heartbeatDropped;
 
   @Override
   public String version() {
@@ -42,6 +44,11 @@ public final class TenureSourceTask extends SourceTask {
 
   @Override
   public List<SourceRecord> poll() throws InterruptedException {
+    if (heartbeatDropped) {
+      throw new ConnectException(
+          "the worker dropped a heartbeat, so offsets are not saved. No transformation may filter the records of %s; to omit deletions, set %s=put"
+              .formatted(new SourceConfig(settings).getHeartbeatTopic(), SourceConfig.KINDS));
+    }
     try {
       if (reader == null) {
         reader = openReader();
@@ -60,6 +67,14 @@ public final class TenureSourceTask extends SourceTask {
     }
     Thread.sleep(RETRY_DELAY.toMillis());
     return List.of();
+  }
+
+  /** {@code metadata} is null for a dropped record. A worker only logs an exception from here. */
+  @Override
+  public void commitRecord(SourceRecord record, @Nullable RecordMetadata metadata) {
+    if (metadata == null && !(record instanceof ChangeRecord)) {
+      heartbeatDropped = true;
+    }
   }
 
   /** Returns null if the cluster has too few partitions for this task to have one. */

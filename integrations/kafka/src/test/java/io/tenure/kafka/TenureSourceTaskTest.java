@@ -204,6 +204,23 @@ class TenureSourceTaskTest {
   }
 
   @Test
+  void failsIfATransformationDropsAHeartbeatButNotIfItDropsAChange() throws Exception {
+    settings.put(SourceConfig.PREFIXES, "dropped/");
+    client.put("dropped/key", "");
+    SourceRecord change = runTask(1).getFirst();
+    offsets.clear();
+    TenureSourceTask task = startTask(1, 0);
+    try {
+      task.commitRecord(change, null);
+      task.commitRecord(task.poll().getFirst(), null);
+
+      assertThatThrownBy(task::poll).hasMessageContaining("changes-heartbeat");
+    } finally {
+      task.stop();
+    }
+  }
+
+  @Test
   void waitsForAClusterThatIsDown() throws Exception {
     try (PortReservation ports = PortReservation.reservePorts(0)) {
       settings.put(SourceConfig.ENDPOINTS, ports.getAddress(0).toString());
