@@ -38,11 +38,11 @@ final class CreateCacheCommand implements Callable<Integer> {
     Path partialFile = Path.of(cachePath + "." + ProcessHandle.current().pid());
     Runtime.getRuntime().addShutdownHook(new Thread(() -> discardTraining(partialFile)));
     Files.write(partialFile, new byte[0]);
-      runTraining(partialFile);
-      try (FileChannel channel = FileChannel.open(partialFile)) {
-        channel.force(true);
-      }
-      Files.move(partialFile, cacheFile, StandardCopyOption.ATOMIC_MOVE);
+    runTraining(partialFile);
+    try (FileChannel channel = FileChannel.open(partialFile)) {
+      channel.force(true);
+    }
+    Files.move(partialFile, cacheFile, StandardCopyOption.ATOMIC_MOVE);
     spec.commandLine().getOut().println(cacheFile);
     return 0;
   }

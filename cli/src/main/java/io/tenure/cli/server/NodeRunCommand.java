@@ -175,7 +175,10 @@ final class NodeRunCommand implements ServerCommand {
     NativeLibraries.loadLibraries();
   }
 
-  /** Logs {@code failure} on its node's thread, and returns the exit code that it would give a single node. */
+  /**
+   * Logs {@code failure} on its node's thread, and returns the exit code that it would give a
+   * single node.
+   */
   private int reportFailure(Exception failure) throws Exception {
     CommandLine command = spec.commandLine();
     StringWriter report = new StringWriter();

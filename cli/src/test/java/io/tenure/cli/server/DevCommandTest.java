@@ -144,7 +144,11 @@ class DevCommandTest {
 
     Process dev =
         startDev(
-            directory, "--nodes=1", "--partitions=4", "--listen=127.0.0.2", "--base-port=" + basePort);
+            directory,
+            "--nodes=1",
+            "--partitions=4",
+            "--listen=127.0.0.2",
+            "--base-port=" + basePort);
 
     assertThat(dev.waitFor()).isEqualTo(ExitCodes.INVALID_INPUT);
   }

@@ -124,7 +124,8 @@ class NodeGroupTest {
     assertThat(directory.resolve("a/nodes/command")).content().contains("retention=2h");
 
     runHostCommand("stop nodes").requireExitCode(ExitCodes.SUCCESS);
-    assertThat(runHostCommand("restart node-0").requireExitCode(ExitCodes.INVALID_INPUT).errorOutput())
+    assertThat(
+            runHostCommand("restart node-0").requireExitCode(ExitCodes.INVALID_INPUT).errorOutput())
         .contains("host start nodes");
     runHostCommand("stop node-1").requireExitCode(ExitCodes.SUCCESS);
     runHostCommand("start nodes").requireExitCode(ExitCodes.SUCCESS);
