@@ -60,6 +60,10 @@ final class NodeStream implements ConnectionHandler {
   /** Whether the last connection went through another node. */
   private boolean forwarded;
 
+  /** The partitions whose last notice on a forwarded connection sent the reader elsewhere. */
+  private final BitSet declinedPartitions = new BitSet();
+
+  private int declinedTicks;
   private int unreachableTicks;
   private int silentTicks;
   private int idleTicks;
@@ -92,6 +96,7 @@ final class NodeStream implements ConnectionHandler {
       connection = engine.connectToNode(nodeId, forwarded, this);
       welcomed = false;
       silentTicks = 0;
+      declinedPartitions.clear();
     }
     if (connection == null || failed) {
       return false;
@@ -129,11 +134,21 @@ final class NodeStream implements ConnectionHandler {
     if (welcomed) {
       silenceTimeout.countTick(silentTicks);
     }
-    if (failed ? silentTicks >= RECONNECT_TIMEOUT_TICKS : checkSilence()) {
+    declinedTicks = isEveryPartitionDeclined() ? declinedTicks + 1 : 0;
+    if (declinedTicks >= PartitionFollower.FORWARDING_DELAY_TICKS
+        || (failed ? silentTicks >= RECONNECT_TIMEOUT_TICKS : checkSilence())) {
       failConnection(null);
     } else if (idleTicks >= IDLE_TIMEOUT_TICKS) {
       closeConnection();
     }
+  }
+
+  /**
+   * An endpoint at the other site forwards to that site's node with this id, which answers but
+   * never serves.
+   */
+  private boolean isEveryPartitionDeclined() {
+    return !declinedPartitions.isEmpty() && partitions.stream().allMatch(declinedPartitions::get);
   }
 
   /**
@@ -196,7 +211,13 @@ final class NodeStream implements ConnectionHandler {
       case FrameTypes.FEED_NOTICE -> {
         refusal = null;
         FeedNotice notice = FeedNotice.decode(body);
-        getFollower(notice.partition()).handleNotice(notice, nodeId);
+        PartitionFollower follower = getFollower(notice.partition());
+        declinedPartitions.set(
+            notice.partition(),
+            forwarded
+                && (notice.kind() == FeedNotice.Kind.NOT_CURRENT
+                    || notice.kind() == FeedNotice.Kind.MOVED));
+        follower.handleNotice(notice, nodeId);
       }
       case FrameTypes.FEED_CHANGES -> handleChanges(FeedChanges.decode(body));
       default ->

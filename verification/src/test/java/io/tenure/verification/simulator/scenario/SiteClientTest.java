@@ -63,6 +63,20 @@ class SiteClientTest {
     assertDelivery(client, readers, Duration.ofSeconds(4));
   }
 
+  /** During the outage, the reader forwards its streams through its endpoints, at the standby. */
+  @Test
+  void readerContinuesAfterAnOutageOfTheActiveSite() {
+    TenureClient client = connectClient(Endpoints.NEW_SITE_NODES);
+    List<FeedReader> readers = openReaders(client);
+    oldSite.getServers().forEach(SimulatedServer::losePower);
+    cluster.runFor(Duration.ofSeconds(5));
+
+    oldSite.getServers().forEach(SimulatedServer::restart);
+    oldSite.awaitHealthy();
+
+    assertDelivery(client, readers, Duration.ofSeconds(4));
+  }
+
   @Test
   void callsActiveSiteAfterConnectingToStandby() {
     for (SimulatedNode node : newSite.getNodes()) {
