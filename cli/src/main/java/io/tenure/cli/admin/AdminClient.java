@@ -110,6 +110,23 @@ public final class AdminClient implements AutoCloseable {
     return map;
   }
 
+  /**
+   * Like {@link #sendRequest} for a query, but on a new connection after a failure. Through a
+   * gateway, that may reach the other site.
+   */
+  AdminReply sendQuery(AdminRequest.Builder query) throws InterruptedException {
+    try {
+      return attemptRequest(query);
+    } catch (TenureException e) {
+      if (node.getWelcome().join().endpointKind() == EndpointKind.GATEWAY) {
+        node =
+            NodeSelection.selectNodes(loop, network, List.of(node.getAddress()), timeout, _ -> true)
+                .getFirst();
+      }
+      return sendRequest(query);
+    }
+  }
+
   private AdminReply attemptRequest(AdminRequest.Builder request) throws InterruptedException {
     AdminReply reply = exchangeMessages(request);
     if (reply.getError().getCode().equals(ErrorCode.UNAVAILABLE.name())

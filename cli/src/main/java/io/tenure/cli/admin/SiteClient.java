@@ -23,7 +23,9 @@ public record SiteClient(AdminClient client) {
 
   SiteStatus sendRequest(SiteRequest.Builder request) throws InterruptedException {
     try {
-      return client.sendRequest(AdminRequest.newBuilder().setSite(request)).getSite();
+      AdminRequest.Builder message = AdminRequest.newBuilder().setSite(request);
+      return (request.hasStatus() ? client.sendQuery(message) : client.sendRequest(message))
+          .getSite();
     } catch (TenureException exception) {
       if (String.valueOf(exception.getMessage()).equals("admin request has an unknown kind")) {
         throw new CommandException(

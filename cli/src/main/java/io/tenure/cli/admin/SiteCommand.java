@@ -1,5 +1,6 @@
 package io.tenure.cli.admin;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tenure.cli.common.ExitCodes;
 import io.tenure.core.manager.cluster.SiteRecords;
@@ -13,6 +14,7 @@ import io.tenure.protocol.map.SiteState;
 import io.tenure.runtime.Address;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -37,12 +39,14 @@ public final class SiteCommand {
       ObjectNode json = SiteJson.toDetailedJson(runSiteCommand(new SiteClient(client)));
       if (arguments.isJson()) {
         out.println(json);
-      } else if (this instanceof Status || this instanceof Promote) {
-        new SiteText(out).printStatus(json);
       } else {
-        new SiteText(out).printSummary(json);
+        printText(new SiteText(out), json);
       }
       return ExitCodes.SUCCESS;
+    }
+
+    void printText(SiteText text, JsonNode site) {
+      text.printSummary(site);
     }
 
     abstract SiteStatus runSiteCommand(SiteClient site) throws InterruptedException;
@@ -52,6 +56,11 @@ public final class SiteCommand {
       name = "status",
       description = "Show the site's role, the standby's lag, and whether it can be promoted.")
   static final class Status extends StatusPrintingCommand {
+    @Override
+    void printText(SiteText text, JsonNode site) {
+      text.printStatus(site);
+    }
+
     @Override
     SiteStatus runSiteCommand(SiteClient site) throws InterruptedException {
       return site.fetchStatus();
@@ -75,6 +84,11 @@ public final class SiteCommand {
     Duration sealTimeout;
 
     @Override
+    void printText(SiteText text, JsonNode site) {
+      text.printRoles(site);
+    }
+
+    @Override
     SiteStatus runSiteCommand(SiteClient site) throws InterruptedException {
       SiteRecord sealing =
           site.sendRequest(SiteRequest.newBuilder().setSwitchover(sealTimeout.toMillis()))
@@ -84,9 +98,13 @@ public final class SiteCommand {
           sealing,
           sealTimeout.plus(arguments.getTimeout()),
           "switchover",
+          // A gateway moves to the other site.
           status ->
-              SiteHealth.isServing(status.getPeer())
-                  && status.getPeer().getRecord().getTerm() > sealing.getTerm());
+              Stream.of(status.getPeer(), status.getLocal())
+                  .anyMatch(
+                      summary ->
+                          SiteHealth.isServing(summary)
+                              && summary.getRecord().getTerm() > sealing.getTerm()));
     }
   }
 
@@ -101,6 +119,11 @@ public final class SiteCommand {
         names = "--accept-data-loss",
         description = "Confirm that acknowledged writes may be lost.")
     boolean acceptsDataLoss;
+
+    @Override
+    void printText(SiteText text, JsonNode site) {
+      text.printStatus(site);
+    }
 
     @Override
     void validateArguments() {

@@ -33,7 +33,7 @@ record SiteText(PrintWriter out) {
     }
   }
 
-  void printSummary(JsonNode site) {
+  void printRoles(JsonNode site) {
     out.printf("site        %s, term %s%n", site.path("role").asText(), site.path("term"));
     if (!site.path("peer_endpoints").isEmpty()) {
       out.printf(
@@ -44,6 +44,10 @@ record SiteText(PrintWriter out) {
               .map(JsonNode::asText)
               .collect(Collectors.joining(",")));
     }
+  }
+
+  void printSummary(JsonNode site) {
+    printRoles(site);
     out.printf(
         "standby     %s%s%n",
         site.path("lag_ms").isNull() ? "" : "%s ms behind, ".formatted(site.path("lag_ms")),

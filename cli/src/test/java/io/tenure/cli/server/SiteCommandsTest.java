@@ -119,7 +119,9 @@ class SiteCommandsTest {
         FeedReader reader = client.openFeed(FeedOptions.fromLatest().prefix("key"))) {
       long version = 0;
       for (Site next : List.of(west, east)) {
-        runJsonCommand("site switchover --seal-timeout 10s --timeout 30s" + credentials, bothSites);
+        runJsonCommand(
+            "site switchover --seal-timeout 10s --timeout 30s" + credentials,
+            next.equals(west) ? bothSites : west.gatewayEndpoint);
 
         assertThat(runJsonCommand("site status" + credentials, next.endpoints).get("role").asText())
             .isEqualTo("active");

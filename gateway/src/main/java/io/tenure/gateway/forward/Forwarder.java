@@ -16,6 +16,7 @@ import io.tenure.protocol.handshake.Hello;
 import io.tenure.protocol.handshake.Refusal;
 import io.tenure.protocol.map.ClusterMap;
 import io.tenure.protocol.map.NodeInfo;
+import io.tenure.protocol.map.SiteState;
 import io.tenure.runtime.Connection;
 import io.tenure.runtime.ConnectionHandler;
 import io.tenure.runtime.EventLoop;
@@ -278,6 +279,13 @@ public final class Forwarder {
     }
   }
 
+  private String describeStandby() {
+    SiteState site = maps.getMap().getMode().site();
+    return site.isPaired()
+        ? "; run `tenure site` commands against the standby's nodes " + site.peerEndpoints()
+        : "";
+  }
+
   private void checkDrained() {
     Runnable callback = onDrained;
     if (callback != null && callers.isEmpty()) {
@@ -301,7 +309,7 @@ public final class Forwarder {
       return nodes.isCutOff() && !insideNode
           ? new Refusal(
               ErrorCode.UNAVAILABLE,
-              "this gateway reaches no node that is connected to the cluster")
+              "this gateway reaches no node that is connected to the cluster" + describeStandby())
           : null;
     }
   }

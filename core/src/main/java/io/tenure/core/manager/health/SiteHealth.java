@@ -50,7 +50,10 @@ public record SiteHealth(SiteStatus status) {
     if (SiteRecords.isStandby(getRecord())) {
       return SiteRecords.findPromotionRefusal(status.getLocal());
     }
-    if (!SiteRecords.isAttached(getRecord()) || getRecord().getPeerPromoted()) {
+    if (getRecord().getPeerPromoted()) {
+      return "this site is retired; `tenure site attach` makes it the standby";
+    }
+    if (!SiteRecords.isAttached(getRecord())) {
       return "the site has no standby";
     }
     return isPeerReachable()

@@ -124,7 +124,8 @@ final class SiteCommands {
       return null;
     }
     if (next.getRole() != SiteRoleCode.SITE_STANDBY) {
-      return refuseRole("only a standby can be promoted");
+      return refuseRole(
+          "only a standby can be promoted, through its own nodes " + next.getPeerEndpointsList());
     }
     String refusal = SiteRecords.findPromotionRefusal(controller.createStatus(false).getLocal());
     if (refusal != null) {
