@@ -103,6 +103,10 @@ public final class AdminClient implements AutoCloseable {
     return node.getWelcome().join().clusterId();
   }
 
+  boolean isAtGateway() {
+    return node.getWelcome().join().endpointKind() == EndpointKind.GATEWAY;
+  }
+
   public ClusterMap fetchMap() throws InterruptedException {
     MapUpdate update = awaitReply(node.requestMap(), ErrorCode.UNAVAILABLE);
     ClusterMap map = new ClusterMap(update.partitionCount());
@@ -118,7 +122,7 @@ public final class AdminClient implements AutoCloseable {
     try {
       return attemptRequest(query);
     } catch (TenureException e) {
-      if (node.getWelcome().join().endpointKind() == EndpointKind.GATEWAY) {
+      if (isAtGateway()) {
         node =
             NodeSelection.selectNodes(loop, network, List.of(node.getAddress()), timeout, _ -> true)
                 .getFirst();
@@ -186,7 +190,7 @@ public final class AdminClient implements AutoCloseable {
    * gateway avoids a drained node by itself.
    */
   void avoidNode(String nodeName) throws InterruptedException {
-    if (node.getWelcome().join().endpointKind() == EndpointKind.GATEWAY) {
+    if (isAtGateway()) {
       return;
     }
     ClusterMap map = fetchMap();

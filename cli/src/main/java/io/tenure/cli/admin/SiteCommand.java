@@ -14,6 +14,7 @@ import io.tenure.protocol.map.SiteState;
 import io.tenure.runtime.Address;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -142,6 +143,19 @@ public final class SiteCommand {
 
     @Override
     SiteStatus runSiteCommand(SiteClient site) throws InterruptedException {
+      SiteState state = site.client().fetchMap().getMode().site();
+      if (!site.client().isAtGateway() || !state.isPaired()) {
+        return promoteSite(site);
+      }
+      // A gateway leads to the active site, which may be lost.
+      String standbyEndpoints =
+          state.peerEndpoints().stream().map(Address::toString).collect(Collectors.joining(","));
+      try (AdminClient standby = AdminClient.connect(arguments.withEndpoints(standbyEndpoints))) {
+        return promoteSite(new SiteClient(standby));
+      }
+    }
+
+    private SiteStatus promoteSite(SiteClient site) throws InterruptedException {
       SiteRecord promoting =
           site.sendRequest(SiteRequest.newBuilder().setPromote(true)).getLocal().getRecord();
       return site.awaitStep(
