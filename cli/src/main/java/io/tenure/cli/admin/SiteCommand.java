@@ -14,6 +14,7 @@ import io.tenure.protocol.map.SiteState;
 import io.tenure.runtime.Address;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -232,9 +233,21 @@ public final class SiteCommand {
       }
     }
 
+    /** Wrong endpoints would replace those that the site knows. */
+    private void checkSameCluster(String endpoints, UUID expectedId) throws InterruptedException {
+      try (AdminClient active = AdminClient.connect(arguments.withEndpoints(endpoints))) {
+        if (!active.getClusterId().equals(expectedId)) {
+          throw new IllegalArgumentException(
+              "--standby-of names cluster %s; this site belongs to cluster %s"
+                  .formatted(active.getClusterId(), expectedId));
+        }
+      }
+    }
+
     private SiteStatus attachSite(SiteClient site) throws InterruptedException {
       SiteRequest.Attach.Builder request = SiteRequest.Attach.newBuilder();
       if (activeEndpoints != null) {
+        checkSameCluster(activeEndpoints, site.client().getClusterId());
         Address.parseList(activeEndpoints)
             .forEach(address -> request.addEndpoints(address.toString()));
       }
