@@ -305,7 +305,7 @@ abstract class LocalHold implements Hold, TimedHold {
 
   private long getRemainingNanos() {
     synchronized (monitor) {
-      return lost || released || suspensionCount > 0
+      return lost || released || suspensionCount > 0 || (group != null && group.isLost())
           ? 0
           : Math.max(0, deadlineNanos - engine.getLoop().getNanos());
     }

@@ -256,6 +256,13 @@ public final class LockGroupHold implements LockGroup {
     }
   }
 
+  /** Becomes true before the loss callbacks start, while the event loop ends the members later. */
+  boolean isLost() {
+    synchronized (monitor) {
+      return lost;
+    }
+  }
+
   private boolean hasEnded() {
     synchronized (monitor) {
       return lost || released;

@@ -84,6 +84,18 @@ class LockGroupTest {
   }
 
   @Test
+  void holdsNoMemberOnceLostEvenBeforeTheEventLoopRuns() {
+    acquireLock(0);
+    cluster.runFor(ofSeconds(1));
+    Lock later = acquireLock(1);
+    workerHost.pause();
+
+    cluster.runUntil(() -> !group.isHeld());
+
+    assertThat(later.isHeld()).isFalse();
+  }
+
+  @Test
   void outlastsMembersThatAreReleasedSinglyOrByTransactions() {
     Lock kept = acquireLock(0);
     cluster.awaitResult(acquireLock(1).releaseAsync());
