@@ -38,3 +38,15 @@ Clients, gateways and the HTTP engine already keep the highest version, so no fr
 | After a kill of the active site, about half of the calls waited 25 s, until the old site returned | `factory` on real processes | The dead nodes had spent the search tokens. One long poll at the standby now needs none |
 | While grants were withheld, a quarter of the calls waited up to 30 s | The same, with a frozen site | Each retried acquisition held up its client's later writes (R22). The refusal now ends the call |
 | Commands that got both sites' endpoints chose the highest map version, which is the standby's | Reading `NodeSelection` | They select a site by its role, and never fall back to the other |
+
+## Runs on real processes
+
+Two `dev` clusters on loopback, with `factory` and 60 readers. The machine was shared and overloaded, and each row is one run, so the times are upper bounds.
+
+| Run | Result |
+| --- | --- |
+| Three switchovers, 64 partitions, 1,750 operations/s | Calls waited up to 0.8, 1.9 and 0.5 s, and the feed lagged up to 4.5 s. No call failed, no lease was lost, and `tenure check` held every tested promise |
+| The same with 4,096 partitions, at a load average near 100 | The first was cancelled at the seal timeout of 3 s, and two succeeded. The run reached its own time limit, so it has no verdict |
+| The active site is killed, or frozen and resumed; promotion, failback, switchover | Exclusion, rising tokens, fenced writes and feed order held. `tenure check` knows no forced promotion, so it reports the lost tail and the ended leases as violations |
+
+A holdoff of under 30 s still makes an acquisition wait, and with it its client's later writes to that partition: 911 calls waited up to 11 s.
