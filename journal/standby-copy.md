@@ -27,9 +27,15 @@ The model takes a partition for one linearizable log. The code has to put a log 
 - A lease from before the attachment can be longer than `max_lease_period`, so the holdoff record has the longest period that it ends.
 - After a forced promotion every partition of the old site has lost its seal. That raised the alarm of lost records in all of them, so it now needs a lost change.
 - A restarted standby counted its lag from 0, which understated the lost tail. It now starts from the age of its last record.
-- With a small `retention_bytes`, the records after a snapshot left the source before it was installed, for ever (1 of about 1,500 seeds). The source now holds them, as for a learner.
+- With a small `retention_bytes`, the records after a snapshot left the source before it was installed, for ever (3 of 2,000 seeds). The source now holds them, as for a learner.
 - A follower that asked for history before its primary had any backed off for up to ten minutes. The primary now refuses until it has its own.
 - The simulator found that a new client whose first endpoint is a passive node used that connection for the active site's node with the same id (10 of 40 seeds).
+
+## Measurements
+
+`docs/standby-protocol.md` has the figures. The cost to the active site was -2.5%, +2.7% and -0.7% of its CPU, which is within the noise of a 10 s window; the highest rate was not searched.
+On a busy machine, with three cores for the standby and a warm-up of 20 s, the longest call of two switchovers took 2.2 s, and the cost read +37% and then +1.3%, probably because the compiler was still at work.
+With both sites and the load on two cores it took 6.6 s, without a lost lease. The simulator needs 250 ms with 4,096 partitions.
 
 ## Not done
 
