@@ -38,6 +38,7 @@ They were passed to those commands' author.
 | --- | --- |
 | Site commands | Each at the wrong site and without a standby; two switchovers at once; a frozen node or manager of the standby; an interrupted `dev --standby-of`; `init --standby-of` twice and before the nodes; TLS and a role without `admin`; a restart of both sites; a detached standby that returns in its successor's place; sites of one node, and one beside six |
 | Clients | Python through nodes and gateways, `lock run`, `feed --cursor-file`, a named consumer, a watch, jobs and two continuous backups, through six switchovers without an error. After a killed or frozen active site, the readers had no gap, and the consumer repeated at most four changes. The Go worker finished its job after each of six faults and switchovers |
+| A slow link | 150 kB/s per connection through a proxy, with values of 1 MB: the first copy completed, a switchover during the backlog was cancelled without effect, and a later one succeeded. Delay and packet loss were not tried |
 | Upgrade | Three hosts of two nodes from 0.2.0, one back and forward again, one with a stopped node, then `upgrade finalize`. There was no load |
 | Supervision | `host restart` with SIGKILL of the shared process 0 to 1 s later, five times; four restarts at once |
 | Leaks | After 8, 16 and 24 restarts of one node: 116, 116 and 117 threads; 20.7, 20.9 and 22.2 MB of live heap; two `NodeProcess` objects each time. Descriptors were 180, 190 and 195, while the shared client loops grew toward their limit. Anonymous memory rose from 203 to 238 MB, more slowly each time; a slow native leak is not excluded |
@@ -50,5 +51,3 @@ They were passed to those commands' author.
 
 After a host has gone back to 0.2.0, `host restart` of this release waits for a shared process that the old supervisor does not know. Its request remains, and keeps the nodes down after the next upgrade until `host start nodes`.
 The docs replace the whole installation, so they never mix the two.
-
-Slow links between the sites were not tried.
