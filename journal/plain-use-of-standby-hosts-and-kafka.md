@@ -21,7 +21,7 @@ All findings are that model's. The machine had a load average of 50 to 190, so n
 
 ## Bugs of the site commands
 
-They were passed to those commands' author.
+They were passed to those commands' author, and tried again after the fixes. The switchover, the promotion and the attachment are fixed. `site status` through a gateway and `/readyz` are documented, and the holdoff is a known issue.
 
 | Use | Result |
 | --- | --- |
