@@ -15,6 +15,7 @@ import io.tenure.core.state.StateService;
 import io.tenure.core.store.LogStore;
 import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.log.LogRecord;
+import io.tenure.protocol.log.SiteHoldoff;
 import io.tenure.protocol.map.ClusterMap;
 import io.tenure.protocol.map.IndexWindow;
 import io.tenure.protocol.map.MapUpdate;
@@ -245,6 +246,7 @@ final class ReplicaFixture {
         (name, _) ->
             switch (name) {
               case "getAppliedPosition" -> LogPosition.ORIGIN;
+              case "getSiteHoldoff" -> SiteHoldoff.NONE;
               case "startServing" -> calls.add(name);
               case "stopServing" -> {
                 calls.add(name);

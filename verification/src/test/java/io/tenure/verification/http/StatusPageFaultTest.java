@@ -75,6 +75,8 @@ class StatusPageFaultTest {
     LocalProcess node = cluster.getProcess(3);
     node.kill();
     browser.waitForText("problems", "node-3 is down; 2 replicas are in sync");
+    // Partitions fail over separately, and those that have not yet are unavailable.
+    browser.waitForText("problems", "48 in all");
     assertThat(browser.getText("health")).isEqualTo("degraded Not safe to restart a machine");
     assertThat(browser.getText("problems"))
         .contains("Start it at " + node.getAddress(), "48 in all", "TenurePartitionsDegraded");
