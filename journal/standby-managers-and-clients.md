@@ -41,12 +41,13 @@ Clients, gateways and the HTTP engine already keep the highest version, so no fr
 
 ## Runs on real processes
 
-Two `dev` clusters on loopback, with `factory` and 60 readers. The machine was shared and overloaded, and each row is one run, so the times are upper bounds.
+Two `dev` clusters on loopback, with `factory` and 60 readers. The machine was shared, and each row is one run.
 
 | Run | Result |
 | --- | --- |
 | Three switchovers, 64 partitions, 1,750 operations/s | Calls waited up to 0.8, 1.9 and 0.5 s, and the feed lagged up to 4.5 s. No call failed, no lease was lost, and `tenure check` held every tested promise |
-| The same with 4,096 partitions, at a load average near 100 | The first was cancelled at the seal timeout of 3 s, and two succeeded. The run reached its own time limit, so it has no verdict |
+| The same with 4,096 partitions, at a load average near 100 | The first was cancelled at the seal timeout of 3 s, and two succeeded. Calls had taken 5 s before the first, many failed, and a stall of about 20 s at the end is unexplained. The run reached its own time limit, so it has no verdict |
+| The same with 4,096 partitions, on 14 reserved cores | Calls waited up to 1.6, 0.6 and 0.6 s. No call failed, no lease was lost, and no promise was violated |
 | The active site is killed, or frozen and resumed; promotion, failback, switchover | Exclusion, rising tokens, fenced writes and feed order held. `tenure check` knows no forced promotion, so it reports the lost tail and the ended leases as violations |
 
 A holdoff of under 30 s still makes an acquisition wait, and with it its client's later writes to that partition: 911 calls waited up to 11 s.
