@@ -280,6 +280,10 @@ public final class NodeLink extends Link {
       onWritable();
     }
     if (connector != null) {
+      // A link in its own backoff has asked for no channel, and would miss the gateway's refusals.
+      if (!isOpen() && isGatewayDown() && getFailureCode() != ErrorCode.UNAVAILABLE) {
+        connector.addUser(this, nowNanos);
+      }
       pool.checkGateway(connector, tick, nowNanos, priority);
     }
     // The node's answer may wait behind another channel's frame.

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tenure.client.Change;
 import io.tenure.client.FeedOptions;
 import io.tenure.client.FeedReader;
+import io.tenure.client.RefusedException;
 import io.tenure.client.TenureClient;
 import io.tenure.client.internal.facade.Clients;
 import io.tenure.runtime.Address;
@@ -15,9 +16,11 @@ import io.tenure.runtime.Connection;
 import io.tenure.runtime.ConnectionHandler;
 import io.tenure.runtime.Network;
 import io.tenure.simulation.SimulatedProcess;
+import io.tenure.verification.simulator.SimulatedHost;
 import java.io.Closeable;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
@@ -71,5 +74,22 @@ class GatewayCertificateTest extends GatewayScenario {
     cluster.getGateways().forEach(gateway -> expiredAddresses.add(gateway.getAddress()));
     assertThatThrownBy(() -> cluster.awaitResult(worker.openFeedAsync(FeedOptions.fromEarliest())))
         .hasMessageContainingAll("gateway", "certificate has expired");
+  }
+
+  @Test
+  void reportsTheRefusalToACallWhoseNodeLinkIsInBackoff() {
+    cluster.awaitResult(worker.putAsync("key", "value"));
+    cluster.getNodes().forEach(SimulatedHost::kill);
+    CompletableFuture<?> get = worker.getAsync("key");
+    cluster.runFor(ofSeconds(1));
+    assertThat(get).isNotDone();
+
+    cluster.getGateways().forEach(gateway -> expiredAddresses.add(gateway.getAddress()));
+    cluster.getGateways().forEach(SimulatedHost::kill);
+
+    Throwable failure = cluster.awaitResult(get.handle((_, cause) -> cause));
+    assertThat(failure)
+        .isExactlyInstanceOf(RefusedException.class)
+        .hasMessageContaining("certificate has expired");
   }
 }
