@@ -57,5 +57,40 @@ Does `faults` lose no lease with that fix, and with a host's nodes in one proces
 
 ## Questions for the full size
 
-Only 150 nodes have Vorhaven's hottest partition, its 12,000 clients and 38 gateways, and the chance that some of 75 servers is starved at any time. The faults last ran there at 049aa906, and a rebuild, a growth and a power loss never.
-Which rows of the brief's table are met: the cold start, ten calm minutes, each fault, a destroyed machine, a power loss, 1,000,000 operations/s, and growth by 20%? The 15 spare machines are added only for the last.
+Only 150 nodes have the real hottest partition, 12,000 clients and 38 gateways, and the chance that some of 75 servers is starved at any time. The faults last ran there at 049aa906, and a rebuild, a growth and a power loss never.
+Which targets are met: the cold start, ten calm minutes, each fault, a destroyed machine, a power loss, 1,000,000 operations/s, and growth by 20%? The 15 spare machines are added only for the last.
+
+## Results at full size
+
+Commit c76392a3 on 129 machines, and 144 for the last two runs: 50 minutes, or 465 core-hours. [Performance](../docs/performance.md#fleet) has the table. The order was preload, floor, `calm`, `faults`, `rebuild`, `zone`,
+1,000,000 operations/s, `growth` and `power`, so the last three lacked the destroyed machine. That commit still pinned the loops of a shared process, which [was slower on one machine](large-machines.md).
+
+| | e1ebfea0 | c76392a3 |
+| --- | --- | --- |
+| Cold start: failed calls / leases lost | 46,097 / 4 | 0 / 0 |
+| Calm: get p50 / p99, ms; the floor's p50 | 26.5 / 126; 12.0 | 28.0 / 162; 12.4 |
+| A remote fence adds to a put's p50, ms | 21 | 12 |
+| The median server's nodes: cores; packets per call | 1.02; 4.4 | 0.96; 4.4 |
+| Evictions in the preload; per calm minute | 658; 7 | 134; 2 |
+| About 1,000,000 operations/s, with its first 30 s: failed calls / leases lost | 3,389,440 / 1,069 | 53,734 / 0 |
+
+**Sharing connections and flushing once per peer gained nothing here.** A node still has 16 peers and too few calls for each to merge frames. On 24 machines the same load per node was 1.2 times the floor, and here it is 2.2.
+A request spends a mean of 12.8 ms in its node, against about 7 on the one node that I sampled there. A gateway has 150 node connections instead of 24. Neither difference was isolated.
+
+### What failed
+
+1. **The first zone cut lost 485 leases, all on one of 38 worker machines.** Its generator was already 20 to 30 ms late, with calls of 1.3 s, before the cut; I did not read its steal time. It completed almost nothing for 15 s, and stayed seconds behind for 15 more.
+   The managers had replaced the primaries 0.8 s after the cut. But 2 to 4 s *after* that, the two gateways that I looked at ran their loop at 0.87 cores while they sent an eighth to a quarter of their usual packets, and their compilers were busy.
+   The second cut, on gateways that had met one, lost nothing, and its longest call took 2.5 s. So deoptimized recovery code is the first suspect.
+   A profile of the second cut had only 140 samples, and no dominant frame: starting channels 12%, closing them 8%, and encoding route updates 8%. `MapUpdateCache` holds eight base versions and is cleared when full, so 316 clients at different versions miss it.
+2. **The manager leader's death stalled calls for 5.2 s.** Four leaders were elected within 4 s. The managers share four cores with two nodes, and the cause of the repeated elections is not established.
+3. **At 1,000,000 operations/s the gateway's loop is saturated:** it ran for 0.61 of the time and waited for a CPU for 0.39, beside the generator. 24,000 of the failures were waits of 30 s for contended locks, and 11,600 were acquisitions.
+   The feed's lag had a p50 of 191 ms and a p99 of 27 s, so some readers fell behind and most did not. One server lost 1.4 cores to the hypervisor, and its requests took 170 ms against the median's 28. 2,000,000 was therefore not tried.
+4. **Power loss.** On one server, the nodes' JVM started 8 s after the manager's, the stores opened in 14 s, and the nodes registered 14 s later still, although their own manager had long been current. They reported no leader meanwhile.
+   Calls resumed 20 s after the power's return, and still failed 60 s later, while the cluster served up to 670,000 a second of backlog. The growth had not fully ended when this run began.
+   The next steps are to find why registration waits under a storm of clients, and to stop spending capacity on calls that are about to time out.
+
+### Wrong guesses
+
+- I expected the pacing to act on these machines. The loops' wait per wake-up is just under its threshold.
+- I expected one bad server to cause the lost leases. It was one bad *client* machine, and its clients stayed on their own gateway although two others were configured.

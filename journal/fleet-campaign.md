@@ -87,9 +87,21 @@ on these machines, and still 5 to 9 s without `AlwaysPreTouch`, so that option s
 | First 30 s | 181 / 3,908 | 210 / 5,554 | 11,174 | 7 / 134 |
 | Ten calm minutes, with 3,478 evictions and 4,478 handovers | 17.3 / 102 | 36.1 / 125 | 206 | 0 / 9 |
 
-These figures and [those of the faults](../docs/performance.md#fleet) are from one preload, of under six minutes. In the cold start, the calls that timed out were mostly on the node of the hottest partition,
+These figures and [those of the faults](#the-faults-at-049aa906) are from one preload, of under six minutes. In the cold start, the calls that timed out were mostly on the node of the hottest partition,
 which has 13,700 calls/s. Why renewals waited there, although they have priority, is not known; nor why 14 leases were lost with the manager leader's machine.
 A second cold start of the clients, on warm gateways and nodes, failed nothing. The full disk refused puts until its primaries were handed over.
 
 The second floor and the rebuild have no result: their start times left too little time for the previous run's collection, and the collector counted one run's archives as the next one's.
 It now checks the run of each archive.
+
+### The faults at 049aa906
+
+| Fault | Longest call, ms (target 1,000; zone 2,000) | Failed calls / leases lost |
+| --- | --- | --- |
+| None | 885 | 0 / 0 |
+| A machine dies for 15 s | 2,294 | 0 / 0 |
+| A gateway dies; pauses | 1,098; 1,155 | 0 / 0 |
+| A node pauses; syncs take 100 ms | 938; 688 | 0 / 0 |
+| A disk fills at once | | 141 refused / 0 |
+| The manager leader's machine dies | | 0 / 14 |
+| A zone is cut off for 20 s | 4,719 | 0 / 0 |
