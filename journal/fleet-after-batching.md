@@ -80,10 +80,10 @@ A request spends a mean of 12.8 ms in its node, against about 7 on the one node 
 ### What failed
 
 1. **The first zone cut lost 485 leases, all on one of 38 worker machines.** Its generator was already 20 to 30 ms late, with calls of 1.3 s, before the cut; I did not read its steal time. It completed almost nothing for 15 s, and stayed seconds behind for 15 more.
-   The managers had replaced the primaries 0.8 s after the cut. But 2 to 4 s *after* that, the two gateways that I looked at ran their loop at 0.87 cores while they sent an eighth to a quarter of their usual packets, and their compilers were busy.
+   The managers had replaced the primaries 0.7 s after the cut. But 2 to 4 s *after* that, the two gateways that I looked at ran their loop at 0.87 cores while they sent an eighth to a quarter of their usual packets, and their compilers were busy.
    The second cut, on gateways that had met one, lost nothing, and its longest call took 2.5 s. So deoptimized recovery code is the first suspect.
    A profile of the second cut had only 140 samples, and no dominant frame: starting channels 12%, closing them 8%, and encoding route updates 8%. `MapUpdateCache` holds eight base versions and is cleared when full, so 316 clients at different versions miss it.
-2. **The manager leader's death stalled calls for 5.2 s.** Four leaders were elected within 4 s. The managers share four cores with two nodes, and the cause of the repeated elections is not established.
+2. **The manager leader's death stalled calls for 5.2 s.** There were four elections within 4 s. The managers share four cores with two nodes, and the cause of the repeated elections is not established.
 3. **At 1,000,000 operations/s the gateway's loop is saturated:** it ran for 0.61 of the time and waited for a CPU for 0.39, beside the generator. 24,000 of the failures were waits of 30 s for contended locks, and 11,600 were acquisitions.
    The feed's lag had a p50 of 191 ms and a p99 of 27 s, so some readers fell behind and most did not. One server lost 1.4 cores to the hypervisor, and its requests took 170 ms against the median's 28. 2,000,000 was therefore not tried.
 4. **Power loss.** On one server, the nodes' JVM started 8 s after the manager's, the stores opened in 14 s, and the nodes registered 14 s later still, although their own manager had long been current. They reported no leader meanwhile.
