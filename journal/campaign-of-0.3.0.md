@@ -27,6 +27,15 @@ No failure concerned the end of a lease or TTL.
 | `MonitoringTest.refusesExpiredCursor` | It relied on the expiry of 15 idle partitions, which was the [wrong answer](../docs/history.md#records-without-changes) that had just been fixed | It requires status 410 for the partition that has a change, and `cursor_expired` for the whole cursor |
 | `HttpApiTest.stalledUploadsExhaustTheBudgetWithoutBlockingRenewals` | By reading: it exceeded the budget by one byte, so a poll's response could make the server refuse the last upload, which freed 4 MiB | Uploads that are never refused pass the limit. The assertions are the same |
 
+## With the standby, the relay and shared processes
+
+| Commit | Seeds | Failures |
+| --- | --- | --- |
+| 5b36aef0 | 4,000 from 20,000,000 | None |
+| 99324da2 | 1,000 from 20,200,000 | None |
+| 6ab5ac53 | 10,000 from 20,300,000 | 20305401 ran out of real time. Its replay kept committing up to second 289, ever more slowly: the simulated disks had 16,000 files, and sum their sizes at each measurement. Why the archives had so many files is not established |
+| The product code of 9231e46e, `--sites` | 1,500 from 20,400,000 | 20400676: with values of 1 MiB and a retention of 3 s, the active site's wiped replica had not rejoined after 180 s. The manager changed its learners every 5 s, as in 15513724 |
+
 ## Earlier campaigns
 
 Commit `41fb9cff` ran 74,000 new seeds between 15,500,000 and 15,575,999. **Five failed.** 15513724 is a [known issue](../docs/known-issues.md). In 15550586, `TrafficIsBounded` counted an hour of idle feed frames that a paused gateway read at once. 15526874 and 15537415 showed bugs that `JoinClockTest` covers, and 15575668 a mistake of the reference log.
