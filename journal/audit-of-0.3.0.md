@@ -73,3 +73,69 @@ These verdicts come from reading the changes from `81454e76` to `1ee9a5d6`.
 | `RunPlan` turned record ages on in nine seeds of ten | That left few seeds for the default. It now does so in half |
 | Two restarts in `PartitionClockRulesTest` have another lead, and block only the journal | The same final assertions, and they now assert their precondition |
 | `HttpHoldTest` continues its wait with a long `wait_ms` | It no longer meets a grant that could not be renewed, which `HttpOutageTest` has |
+
+## Two sites, shared streams and shared processes
+
+A model that had written none of the product repeated the audit on the changes from `e9d0a023` to `9231e46e`. It made the two fixes below, which nobody else has reviewed.
+
+The recorder now also runs two sites of four and three nodes, two nodes in a JVM, and five readers that share two streams of a gateway. A fault starts within 300 ms of each order to seal.
+When a site is lost, its nodes' links are cut in turn, so the partitions' copies end at different instants. Then it loses power, stays cut off with some of the clients, or is frozen. The standby is promoted, often under a fault of its own, and the old site returns and is attached.
+
+| Promise | Check |
+| --- | --- |
+| A switchover loses no write, lease, request id, TTL or cursor | All 46 checks of one site, unchanged |
+| No lock has holders at both sites, and tokens rise | `site_exclusion` |
+| Every lease ends before the first put. No grant precedes the holdoff's end, or any old holder's deadline | `site_holdoff` |
+| The final feed has nothing after a reported position. The files of lost records have every lost change that a client saw. A site that returns from a power loss answers no call from its lost tail | `site_lost_tail` |
+| A Java client does not return to an earlier term | `site_term_order` |
+| No stream continues after a lost change without `CURSOR_EXPIRED`. A saved cursor expires if it has passed a lost change, and continues if it has passed no lost record | `site_cursors` |
+| What is kept is a prefix of each log, with whole transactions | 44 checks of one site, after every answer that may come from a lost tail is made unknown |
+
+The seven falsifications of the five new checks were detected. Of the older ones, only that of `claims` was repeated.
+
+### Runs
+
+All ran on six to eight saturated cores, with the settings above, and all but the first two with `slow_peer_delay=1s`.
+
+| Commit | Layout and faults | Checks that held |
+| --- | --- | --- |
+| `a0adc234` | Switchovers with 8 faults; TLS | 46 |
+| `a0adc234` | 3 forced promotions | 49 |
+| `a0adc234` | Switchovers with 25 faults, and 78 overlapping | **Many failed,** because the reference reader stalled |
+| `a0adc234` | 6 forced promotions, 3 of them in a switchover; a standby created under load; TLS | 48; **not `x_lock_groups`** |
+| `a0adc234` | 8 nodes in 4 JVMs, `retention=60s`, overlapping faults | 46 |
+| Main of that hour with the readers' fix | Switchovers with rolled-back managers, freezes and cuts; TLS | 46 |
+| The same | 4 forced promotions | 49 |
+| The same | Values up to 350 KB, `retention=45s`, 21 faults, mostly of disks and gateways, and 45 overlapping; 97,216 relayed frames | 46 |
+| `96a1ca6b` | 15 switchovers with 16 faults, and 63 overlapping; `retention=60s` | 46 |
+| `96a1ca6b` | Values up to 350 KB with kills and power losses, while the value logs deleted segments | 46 |
+| **`9231e46e`** | 6 nodes, TLS, values up to 350 KB; 19 faults, and 42 overlapping; 378,059 calls | 45; 46 after a correction of the check |
+| **`9231e46e`** | 5 switchovers, and 3 forced promotions with failbacks (power loss, freeze in a switchover, cut); TLS; 395,572 calls | 49 |
+
+The first run of `9231e46e` replaced a node, wiped two, and rolled back a node and a manager. It skipped the rollback with a restart of all servers, because the cluster stayed degraded for 45 s; the run with 21 faults has it.
+Two of its 19 faults starve a loop, and did nothing, because they had no CPU to use. No check bounds a stall. The longest were 20 to 25 s, after several or all servers had stopped.
+
+No run had a delay between the sites, `--holders-stopped`, a forced recovery beside a standby, or an upgrade. The simulator's runs of two sites omit `no late expiry`; the recorder checks it.
+
+| Finding | Outcome |
+| --- | --- |
+| After an outage of the active site, every open feed reader stalled without an error | [Fixed](reader_stays_on_standby_node.md) |
+| A member of a lock group reported `isHeld()` up to 2 ms after the group's callback had started. It still held its lock | Fixed; `LockGroupTest` |
+| A named consumer got `CURSOR_EXPIRED` for good after one of 16 promotions. Its commit was copied, and a record that it had passed in another partition was not | The manual said that consumers continue, and now states this case. No run resumed an expired one with `snapshotIfExpired()` |
+| In the last 30 s of a holdoff, a Java client's puts wait behind its retried acquisitions. Partitions stalled for 26 to 29 s with `max_lease_period=25s` | A [known issue](../docs/known-issues.md) |
+| `site switchover` also exits with 3 when it loses its connection, and the switchover may then complete | Only the message tells that from a cancellation. `site status` shows the outcome |
+| On `9231e46e`, six claims passed over a job whose delay seemed to have ended | The check was wrong. It counted the delay from the end of a put that had timed out, and that committed 1.2 s later. The job was claimed 150 ms after the true end. For an unknown outcome it now counts from the feed's delivery; nobody else has reviewed that |
+
+### Changes to tests and checkers
+
+| Change | Verdict |
+| --- | --- |
+| `WriteResultsMatchLog` accepts a repeated put | Right, and as strict otherwise. Both records must apply one intent, and the first must be lost. A forced recovery commits its whole log before the reset, so no kept record counts as lost |
+| `HistoryIsKept` has no exemption for a damaged last batch | Stricter |
+| `RequestsTakeEffectOnce` and `SharesFitCapacity` forget lost records at a promotion | As strict for one site. For two they still check all kept records; holders in a lost tail need the clients' view, which `site_holdoff` has |
+| `SiteClientTest.findsStandbyThatOnlyTheMapLists` allows 2.5 s instead of 2 s | **A bound raised after a failure.** The test was new, and the poll that it tests starts only after 2 s, so the old bound left no time for the call |
+| The harness accepts a logged exit code 3 after a failed sync | Unchanged for a process per node. **Weaker in a shared process:** one node's exit suffices, even if the syncs of several have failed |
+| `StatusPageFaultTest` waits for all 48 partitions | The same assertions, on the state that they name |
+| `TopologyFaults` needs three remaining hosts; the workload has two readers with gateways | As strict, and stricter |
+| `AuthenticationTest`, `HostCommandsTest`, `ThreadSchedulerTest`, `AffinityPolicyTest` and two variants | They follow a new role, option or source line, and keep their cases |
+| `ReserveGuard` replays missed records after a shortage of space | No effect on answers: it only selects how a spare learner catches up. Its replay reserves no space, unlike a snapshot, but is suspended again at half of the reserve. A nearly full node frees outdated replicas up to 5 minutes later, so a partition that needs its space can wait that much longer |
