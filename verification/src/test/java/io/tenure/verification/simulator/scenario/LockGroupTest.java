@@ -84,6 +84,17 @@ class LockGroupTest {
   }
 
   @Test
+  void freesTheOtherLocksAfterALossWithoutARelease() {
+    Lock revoked = acquireLock(0);
+    acquireLock(1);
+
+    cluster.awaitResult(other.revokeLeaseAsync(revoked.leaseId()));
+    cluster.runFor(ofSeconds(20));
+
+    assertThat(listHeldLocks()).isEmpty();
+  }
+
+  @Test
   void holdsNoMemberOnceLostEvenBeforeTheEventLoopRuns() {
     acquireLock(0);
     cluster.runFor(ofSeconds(1));

@@ -43,7 +43,9 @@ final class HoldVariants {
             .replaceSource(ANNOUNCER, "&& !lease.committedRevoked", ""),
         new BrokenVariant("A group's locks are released during its loss callback", GROUP_LOSS)
             .replaceSource(GROUP, "hold.renewer.shareLossCallbacks(runningCallbacks);", ""),
-        new BrokenVariant("A group's other locks outlast a loss", GROUP_LOSS)
+        new BrokenVariant(
+                "A group's other locks outlast a loss",
+                "LockGroupTest.freesTheOtherLocksAfterALossWithoutARelease")
             .replaceSource(GROUP, "member -> member.renewer.endLease()", "member -> {}"),
         new BrokenVariant(
                 "A batch renews a lease twice",
