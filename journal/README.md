@@ -5,7 +5,7 @@ Name a design note `with-hyphens.md` and a note on a bug `with_underscores.md`. 
 
 ## Design notes
 
-138 notes. Each has a problem, the options with their numbers, and the decision.
+151 notes. Each has a problem, the options with their numbers, and the decision.
 
 - [What each overload mechanism is worth](ablation.md)
 - [Waiters that are no longer there](absent-waiters.md)
@@ -35,6 +35,7 @@ Name a design note `with-hyphens.md` and a note on a bug `with_underscores.md`. 
 - [A disturbance that outlives its cause](collapse.md)
 - [Latency of the command line](command-latency.md)
 - [A named consumer's steps, batches and lost definitions](consumer-steps.md)
+- [An image and a Helm chart without a container engine](containers.md)
 - [Transactions across partitions](cross-partition-transactions.md)
 - [Containing damage](damage-containment.md)
 - [Design review](design-review.md)
@@ -49,11 +50,14 @@ Name a design note `with-hyphens.md` and a note on a bug `with_underscores.md`. 
 - [Failover stalls](failover-stalls.md)
 - [Failure detection and the manager link](failure-detection.md)
 - [Faults on real processes](fault-harness.md)
+- [A feed that keeps up](feed-catch-up.md)
 - [Feed starts, cursors and snapshots](feed-cursors.md)
 - [Feed fan-out](feed-fan-out.md)
+- [Feed readers behind a gateway](feed-relay.md)
 - [Readers that subscribe again](feed-resubscription.md)
 - [Checking a remote fence in one round trip](fence-check-in-one-round-trip.md)
 - [Fenced writes outside the lock's partition](fenced-writes.md)
+- [The fleet after the changes to health, peers and placement](fleet-after-batching.md)
 - [The campaign on 24 and 150 nodes](fleet-campaign.md)
 - [A gateway on several cores](gateway-threads.md)
 - [Gateways](gateway.md)
@@ -69,8 +73,10 @@ Name a design note `with-hyphens.md` and a note on a bug `with_underscores.md`. 
 - [Attempts, delays and dead letters](job-attempts.md)
 - [Claiming the next job](job-claims.md)
 - [The journal's syncs, and what shares their disk and loop](journal-latency.md)
+- [The Kafka Connect source](kafka-connector.md)
 - [Key-value separation](key-value-separation.md)
 - [Recovery that sustains its own cause](large-clusters.md)
+- [Large machines](large-machines.md)
 - [One lease table with an undo log](lease-table.md)
 - [Assumptions about libraries and the file system](library-assumptions.md)
 - [The load generator](load-generator.md)
@@ -79,6 +85,8 @@ Name a design note `with-hyphens.md` and a note on a bug `with_underscores.md`. 
 - [Ending the descendants of `lock run`](lock-run.md)
 - [Lock sets](lock-sets.md)
 - [Loop pacing and the event loop's costs](loop-pacing.md)
+- [The tail of the production shape](loop-tail.md)
+- [History of a log that is behind its state](lost-last-batch.md)
 - [A test of malformed input](malformed-input.md)
 - [Old manager disks](manager-old-disks.md)
 - [Raft for the managers](manager-raft.md)
@@ -98,6 +106,7 @@ Name a design note `with-hyphens.md` and a note on a bug `with_underscores.md`. 
 - [What two nodes send each other](peer-traffic.md)
 - [Placing and moving replicas by bytes](placement-by-bytes.md)
 - [Placement](placement.md)
+- [Plain use of the standby, shared processes, `dev --listen` and the Kafka connector](plain-use-of-standby-hosts-and-kafka.md)
 - [Processes and the launcher](processes.md)
 - [Measuring in the production shape](production-shape.md)
 - [Read-lease length](read-lease-length.md)
@@ -115,6 +124,7 @@ Name a design note `with-hyphens.md` and a note on a bug `with_underscores.md`. 
 - [Cached rows in segments](row-segments.md)
 - [Running on many machines](scale.md)
 - [Scatter width](scatter-width.md)
+- [A second poll, for peers only](second-poll.md)
 - [Applying records, and the row cache](secondary-apply.md)
 - [Security](security.md)
 - [One journal for all partitions](shared-journal.md)
@@ -124,9 +134,12 @@ Name a design note `with-hyphens.md` and a note on a bug `with_underscores.md`. 
 - [The cluster simulator](simulation.md)
 - [The speed of Python, Go and the command line](speed-of-other-interfaces.md)
 - [Write-back spread over the checkpoint](spread-write-back.md)
+- [Copying, sealing and promoting partitions](standby-copy.md)
+- [The managers and clients of a standby](standby-managers-and-clients.md)
 - [State cache](state-cache.md)
 - [Cheaper reads and less compaction in RocksDB](state-reads.md)
 - [Engines for the state store](state-store-engines.md)
+- [What storage costs a node, and whether to write values fewer times](storage-costs.md)
 - [The submission queue](submission-queue.md)
 - [One pool for all tests](test-pool.md)
 - [Testing shared locks, lock sets, transactions and jobs](testing-locks-and-jobs.md)
@@ -148,7 +161,7 @@ Name a design note `with-hyphens.md` and a note on a bug `with_underscores.md`. 
 
 ## Notes on bugs
 
-330 notes. [Known issues](../docs/known-issues.md) lists those that are open.
+331 notes. [Known issues](../docs/known-issues.md) lists those that are open.
 
 - [An absolute-form target got 404](absolute_form_target_gets_404.md)
 - [Admin commands exited with 0 when their output was lost](admin_commands_ignore_output_errors.md)
@@ -350,6 +363,7 @@ Name a design note `with-hyphens.md` and a note on a bug `with_underscores.md`. 
 - [Temporary read errors destroyed intact data](read_errors_destroy_intact_data.md)
 - [A read outage left intact replicas marked as damaged](read_outage_leaves_replicas_damaged.md)
 - [Readers hung while a repairing replica could not reach a peer](reader_hangs_behind_unreachable_repair_source.md)
+- [A feed reader stayed on the standby's nodes](reader_stays_on_standby_node.md)
 - [Readers were not forwarded](readers_are_not_forwarded.md)
 - [Readers stayed on a deposed primary](readers_stay_on_deposed_primary.md)
 - [Readers stayed on a removed replica](readers_stay_on_removed_replica.md)

@@ -124,7 +124,7 @@ No run had a delay between the sites, `--holders-stopped`, a forced recovery bes
 | A named consumer got `CURSOR_EXPIRED` for good after one of 16 promotions. Its commit was copied, and a record that it had passed in another partition was not | The manual said that consumers continue, and now states this case. No run resumed an expired one with `snapshotIfExpired()` |
 | In the last 30 s of a holdoff, a Java client's puts wait behind its retried acquisitions. Partitions stalled for 26 to 29 s with `max_lease_period=25s` | A [known issue](../docs/known-issues.md) |
 | `site switchover` also exits with 3 when it loses its connection, and the switchover may then complete | Only the message tells that from a cancellation. `site status` shows the outcome |
-| On `9231e46e`, six claims passed over a job whose delay seemed to have ended | The check was wrong. It counted the delay from the end of a put that had timed out, and that committed 1.2 s later. The job was claimed 150 ms after the true end. For an unknown outcome it now counts from the feed's delivery; nobody else has reviewed that |
+| On `9231e46e`, six claims passed over a job whose delay seemed to have ended | The check was wrong. It counted the delay from the end of a put that had timed out, and that committed 1.2 s later. The job was claimed 150 ms after the true end. For an unknown outcome it now counts from the feed's delivery. A second reader confirmed that acknowledged puts keep their bound |
 
 ### Changes to tests and checkers
 

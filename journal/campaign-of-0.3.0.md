@@ -42,3 +42,7 @@ Commit `41fb9cff` ran 74,000 new seeds between 15,500,000 and 15,575,999. **Five
 
 Commit `320e132e` ran 20,000 new seeds, from 15,000,000 on. **Two failed,** both in the liveness check: 15003187 by [a mistake of the simulated operator](promotion_waits_for_node_with_lost_store.md), and
 15018684 by [a bug of the managers](managers_elect_no_leader_after_wipe.md).
+
+## A variant that a fix had masked
+
+After a lost lock group began to report its members as not held at once, the variant in which they keep renewing passed its scenario, which then released the group. A new scenario releases nothing, and requires that the server frees the locks.
