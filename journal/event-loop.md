@@ -155,3 +155,22 @@ All of the changes together, against 0.2.0 under the same generator: 10 GB, 40 s
 - The remote fence adds 1.0 to 1.2 ms to a put's median, with one trial at 2.2, against 1.5 to 3.3 before.
 - At 17,500 the nodes use *more* CPU than before, outside the loops. That rate is the first after the preload, so compilation and compaction are the suspects.
 - The best trial of 6f109671 was at the highest rate, which ran last. So 40 s of warm-up are probably too few, and the next comparison needs a longer one and ten minutes. 81454e76 was not run at 32,500.
+
+## The production shape after the second poll
+
+d88a2b3f against 0.2.0 under the same generator: 10 GB, 80 s of warm-up and 60 s for each rate, alternating, in this order. Cells are p50 / p99 in ms. No trial lost a lease or found a violation.
+
+| Commit | CPUs that the host took | Per core | Get | Put | Remote fenced put | Failed calls | CPU per operation, µs |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 81454e76 | 0.11 | 25,000 | 3.2 / 11 | 4.8 / 14 | 7.9 / 19 | 0 | 31.1 |
+| d88a2b3f | 0.00 | 25,000 | 1.5 / 4.5 | 2.4 / 6.5 | 3.1 / 6.8 | 0 | 30.5 |
+| | 0.00 | 30,000 | 1.8 / 5.7 | 2.7 / 8.4 | 3.6 / 8.6 | 0 | 26.4 |
+| 81454e76 | 0.01 | 25,000 | 2.9 / 18 | 4.1 / 19 | 7.0 / 23 | 0 | 32.7 |
+| d88a2b3f | 0.37 | 25,000 | 15 / 1,786 | 19 / 242 | 21 / 202 | 0 | 33.1 |
+| | 1.13 | 30,000 | 2,048 / failed | 1,991 / failed | 684 / failed | 3,556,893 | 38.6 |
+| 81454e76 | 0.82 | 25,000 | 514 / failed | 293 / failed | 297 / failed | 2,999,892 | 48.3 |
+| d88a2b3f | 0.36 | 25,000 | 362 / failed | 201 / failed | 194 / failed | 2,962,347 | 53.8 |
+
+- **The first trial of d88a2b3f is the first to meet every limit at 25,000.** At 30,000 only renewals missed, at 10.4 ms.
+- Each commit has one quiet run, which does not establish a gain: 0.2.0 has had a put p99 of 8.5 ms in an earlier one.
+- On a contended host both commits fell to 100,000 operations/s. A loop at this rate has little reserve.
