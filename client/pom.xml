@@ -27,6 +27,12 @@
       <artifactId>tenure-transport</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.micrometer</groupId>
+      <artifactId>micrometer-core</artifactId>
+      <version>1.18.0</version>
+      <optional>true</optional>
+    </dependency>
+    <dependency>
       <groupId>io.tenure</groupId>
       <artifactId>tenure-simulation</artifactId>
       <scope>test</scope>

@@ -28,6 +28,10 @@
       <artifactId>spring-boot-starter-webflux</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.springframework.boot</groupId>
+      <artifactId>spring-boot-starter-actuator</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.tenure</groupId>
       <artifactId>tenure-client</artifactId>
       <version>${tenure.version}</version>

@@ -1,9 +1,11 @@
 package example;
 
+import io.micrometer.core.instrument.MeterRegistry;
 import io.tenure.client.ClientOptions;
 import io.tenure.client.Credentials;
 import io.tenure.client.LockOptions;
 import io.tenure.client.TenureClient;
+import io.tenure.client.metrics.TenureClientMetrics;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +37,12 @@ public class JobService {
       if (!"job".equals(result)) {
         throw new IllegalStateException("the response is " + result + "; expected job");
       }
+      MeterRegistry registry = context.getBean(MeterRegistry.class);
+      long claimCount =
+          registry.get("tenure.client.calls").tag("operation", "claim").timer().count();
+      if (claimCount != 1) {
+        throw new IllegalStateException("the metrics have " + claimCount + " claims; expected 1");
+      }
     }
     for (Thread thread : Thread.getAllStackTraces().keySet()) {
       if (thread.getName().startsWith("tenure-")) {
@@ -53,9 +61,14 @@ public class JobService {
       @Value("${tenure.endpoints}") String endpoints,
       @Value("${tenure.ca.file}") String caFile,
       @Value("${tenure.certificate.file}") String certificateFile) {
-    return TenureClient.connect(
+    return TenureClient.create(
         ClientOptions.endpoints(endpoints)
             .credentials(Credentials.certificate(Path.of(caFile), Path.of(certificateFile))));
+  }
+
+  @Bean
+  TenureClientMetrics tenureMetrics(TenureClient client) {
+    return new TenureClientMetrics(client);
   }
 
   @RestController

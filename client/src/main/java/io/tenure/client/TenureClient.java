@@ -38,6 +38,24 @@ public interface TenureClient
     return Clients.connectAsync(options);
   }
 
+  /** Like {@link #create(ClientOptions)}, with the default options. */
+  static TenureClient create(String endpoints) {
+    return create(ClientOptions.endpoints(endpoints));
+  }
+
+  /**
+   * Returns a client at once, also while the cluster is down. It connects in the background, and
+   * tries again until it is closed.
+   *
+   * <p>Until then, calls wait in their order for up to the call timeout, and fail with {@link
+   * UnavailableException} after it. So do {@link #getClusterId}, {@link #getPartitionCount} and
+   * {@link #getPartition}. A waiting {@code Async} call reports an invalid argument through its
+   * future.
+   */
+  static TenureClient create(ClientOptions options) {
+    return Clients.create(options);
+  }
+
   /** Starts to build a transaction. */
   Transaction transaction();
 

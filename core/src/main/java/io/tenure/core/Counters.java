@@ -1,5 +1,6 @@
 package io.tenure.core;
 
+import io.tenure.protocol.request.CallType;
 import java.util.stream.Stream;
 
 /**

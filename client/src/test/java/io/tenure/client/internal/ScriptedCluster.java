@@ -5,6 +5,7 @@ import static java.time.Duration.ofSeconds;
 import io.tenure.client.ClientOptions;
 import io.tenure.client.TenureClient;
 import io.tenure.client.internal.facade.Clients;
+import io.tenure.client.internal.support.ClientRuntime;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.Role;
 import io.tenure.protocol.Slots;
@@ -25,6 +26,7 @@ import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.CloseReason;
 import io.tenure.runtime.Connection;
 import io.tenure.runtime.ConnectionHandler;
+import io.tenure.runtime.EventLoop;
 import io.tenure.simulation.SimulatedMachine;
 import io.tenure.simulation.SimulatedProcess;
 import io.tenure.simulation.Simulation;
@@ -254,6 +256,13 @@ public final class ScriptedCluster {
 
   public CompletableFuture<TenureClient> connectAsync(ClientOptions options) {
     return Clients.connectAsync(clientProcess.getEventLoop(), clientProcess.getNetwork(), options);
+  }
+
+  /** Returns a client that has not connected yet. */
+  public TenureClient createClient(ClientOptions options) {
+    EventLoop loop = clientProcess.getEventLoop();
+    return Clients.create(
+        new ClientRuntime(loop, clientProcess.getNetwork(), loop, loop, () -> 0), options);
   }
 
   /** Returns a hash tag of {@code partition}. */

@@ -1,9 +1,9 @@
 package io.tenure.core.node;
 
-import io.tenure.core.CallType;
 import io.tenure.core.Counters;
 import io.tenure.core.NodeContext;
 import io.tenure.core.state.ClientCall.Stage;
+import io.tenure.protocol.request.CallType;
 import io.tenure.runtime.EventLoop;
 
 /**

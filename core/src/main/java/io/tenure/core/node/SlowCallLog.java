@@ -1,8 +1,8 @@
 package io.tenure.core.node;
 
-import io.tenure.core.CallType;
 import io.tenure.core.NodeSettings;
 import io.tenure.protocol.Keys;
+import io.tenure.protocol.request.CallType;
 import io.tenure.protocol.request.Request;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.tenure.http.monitor;
 
-import io.tenure.core.CallType;
 import io.tenure.core.Counters;
 import io.tenure.core.LatencyHistogram;
 import io.tenure.core.peer.PeerLink;
+import io.tenure.protocol.request.CallType;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;

@@ -169,6 +169,7 @@ final class CallDispatcher implements ClientLoad {
                   + " faster than "
                   + link.getAddress()
                   + " accepts them");
+      reportCallEnd(call, refusal, call.equals(newCall) ? nowNanos : call.startNanos);
       loop.execute(() -> call.listener.onResult(refusal, call.firstSendNanos));
       if (call.equals(newCall)) {
         return false;
@@ -480,11 +481,20 @@ final class CallDispatcher implements ClientLoad {
 
   void completeCall(Call call, Result result) {
     removeCall(call, result, result.isTransient());
+    reportCallEnd(call, result, call.startNanos);
     call.listener.onResult(
         result instanceof Result.Conflict conflict ? conflict.addKey(call.operation) : result,
         call.firstSendNanos);
     if (onDrained != null && calls.isEmpty()) {
       loop.execute(onDrained);
+    }
+  }
+
+  private void reportCallEnd(Call call, Result result, long startNanos) {
+    if (!counters.callObservers.isEmpty()) {
+      long durationNanos = loop.getNanos() - startNanos;
+      counters.callObservers.forEach(
+          observer -> observer.onCallEnd(call.operation, result, durationNanos));
     }
   }
 

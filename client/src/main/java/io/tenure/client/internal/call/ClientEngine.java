@@ -12,6 +12,7 @@ import io.tenure.client.internal.route.IdleMapFollower;
 import io.tenure.client.internal.route.RouteTable;
 import io.tenure.client.internal.support.ClientCounters;
 import io.tenure.client.internal.support.ClientRuntime;
+import io.tenure.client.internal.support.Futures;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.channel.ChannelProvider;
 import io.tenure.protocol.map.RouteNotice;
@@ -54,7 +55,7 @@ public final class ClientEngine {
   private final NodeLinks links;
   private final boolean callerView;
   private final Set<Runnable> closeListeners = new LinkedHashSet<>();
-  private final CompletableFuture<Void> connected = new CompletableFuture<>();
+  private CompletableFuture<Void> connected = new CompletableFuture<>();
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private @Nullable Bootstrap bootstrap;
   private @Nullable RenewalScheduler renewalScheduler;
@@ -325,22 +326,36 @@ public final class ClientEngine {
     links.setRestoreId(restoreId);
   }
 
-  /** Fetches the first map. Thread-safe. */
+  /** Fetches the first map. A failure ends this engine. Thread-safe. */
   public CompletableFuture<Void> connect() {
+    CompletableFuture<Void> result = new CompletableFuture<>();
     loop.execute(
-        () -> {
-          bootstrap =
-              new Bootstrap(
-                  loop,
-                  links.getEndpoints().stream().<Link>map(links::getEndpointLink).toList(),
-                  options.getConnectTimeout(),
-                  failure -> {
-                    links.closeLinks();
-                    connected.completeExceptionally(failure);
-                  });
-          bootstrap.runStep();
-        });
-    return connected;
+        () ->
+            Futures.addCallbacks(
+                tryConnect(),
+                result::complete,
+                failure -> {
+                  links.closeLinks();
+                  result.completeExceptionally(failure);
+                }));
+    return result;
+  }
+
+  /** Fetches the first map. After a failure it may be called again. */
+  public CompletableFuture<Void> tryConnect() {
+    CompletableFuture<Void> attempt = new CompletableFuture<>();
+    connected = attempt;
+    bootstrap =
+        new Bootstrap(
+            loop,
+            links.getEndpoints().stream().<Link>map(links::getEndpointLink).toList(),
+            options.getConnectTimeout(),
+            failure -> {
+              links.discardEndpointLinks();
+              attempt.completeExceptionally(failure);
+            });
+    bootstrap.runStep();
+    return attempt;
   }
 
   /** Thread-safe and idempotent. */
@@ -374,7 +389,7 @@ public final class ClientEngine {
     if (closeDelayCount > 0) {
       return;
     }
-    if (callerView) {
+    if (callerView || dispatcher == null) {
       stopEngine();
       return;
     }
@@ -391,7 +406,9 @@ public final class ClientEngine {
 
   private void stopEngine() {
     stopped = true;
-    if (callerView) {
+    if (bootstrap != null) {
+      bootstrap.stop();
+    } else if (callerView) {
       getDispatcher().removeCaller(links);
     } else {
       getDispatcher().stop();

@@ -110,11 +110,19 @@ public final class Invoker {
    */
   public <T extends @Nullable Object> CompletableFuture<T> submitTask(
       int byteCount, CompletableFuture<T> future, Runnable task) {
-    if (admitCall(byteCount, future)) {
-      var unused = future.handle(byteCount == 0 ? emptyTaskHandler : createTaskHandler(byteCount));
+    if (admitTask(byteCount, future)) {
       submissions.submitTask(task, byteCount);
     }
     return future;
+  }
+
+  /** Reserves capacity until {@code future} completes, or fails it and returns false. */
+  public boolean admitTask(int byteCount, CompletableFuture<?> future) {
+    if (!admitCall(byteCount, future)) {
+      return false;
+    }
+    var unused = future.handle(byteCount == 0 ? emptyTaskHandler : createTaskHandler(byteCount));
+    return true;
   }
 
   private BiFunction<@Nullable Object, @Nullable Throwable, Boolean> createTaskHandler(

@@ -40,6 +40,18 @@ public final class Clients {
     return engine.publish(startClient(engine), TenureClient::closeAsync);
   }
 
+  public static TenureClient create(ClientOptions options) {
+    return create(SharedRuntimes.selectRuntime(options), options);
+  }
+
+  /** Returns a client at once, which connects in the background. */
+  public static TenureClient create(ClientRuntime runtime, ClientOptions options) {
+    ClientEngine engine = new ClientEngine(runtime, options);
+    ConnectionGate gate = new ConnectionGate(engine);
+    gate.start();
+    return new LazyClient(engine, gate);
+  }
+
   /** See {@link ClientEngine#createCallerView}. */
   public static TenureClient createCallerView(
       TenureClient client, Network network, ChannelProvider channels) {
@@ -47,11 +59,15 @@ public final class Clients {
   }
 
   public static ClientEngine getEngine(TenureClient client) {
-    return ((DefaultClient) client).getEngine();
+    return awaitConnected(client).getEngine();
   }
 
   public static Invoker getInvoker(TenureClient client) {
-    return ((DefaultClient) client).getInvoker();
+    return awaitConnected(client).getInvoker();
+  }
+
+  private static DefaultClient awaitConnected(TenureClient client) {
+    return client instanceof LazyClient lazy ? lazy.awaitClient() : (DefaultClient) client;
   }
 
   public static CompletableFuture<TenureClient> startClient(ClientEngine engine) {

@@ -430,6 +430,10 @@ final class DefaultClient implements TenureClient {
 
   @Override
   public void close() {
+    closeEngine(engine);
+  }
+
+  static void closeEngine(ClientEngine engine) {
     if (engine.isClosing() && LossCallbacks.isInCallback()) {
       return; // The first close may be waiting for this thread.
     }
@@ -446,6 +450,10 @@ final class DefaultClient implements TenureClient {
 
   ClientEngine getEngine() {
     return engine;
+  }
+
+  Writes getWrites() {
+    return writes;
   }
 
   Invoker getInvoker() {

@@ -319,6 +319,9 @@ abstract class LocalHold implements Hold, TimedHold {
   }
 
   private void startLossCallbacks() {
+    if (!lossReported && !engine.isClosing()) {
+      engine.getCounters().lostHolds.incrementAndGet();
+    }
     lossReported = true;
     if (group != null) {
       group.reportLoss(deadlineNanos());

@@ -14,13 +14,14 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The user's side of a scan of keys. */
 public final class KeyScan implements Scan {
   private final ClientEngine engine;
-  private final MergedScan<KeyValue> merge;
+  private final Consumer<CompletableFuture<List<KeyValue>>> pageReader;
   private CompletableFuture<List<KeyValue>> lastPage = CompletableFuture.completedFuture(List.of());
   private CompletableFuture<List<KeyValue>> lastDelivery = lastPage;
 
@@ -28,8 +29,13 @@ public final class KeyScan implements Scan {
   private @Nullable Iterator<KeyValue> owner;
 
   public KeyScan(ClientEngine engine, MergedScan<KeyValue> merge) {
+    this(engine, merge::readPage);
+  }
+
+  /** {@code pageReader} runs on the event loop, and completes its argument with the next page. */
+  public KeyScan(ClientEngine engine, Consumer<CompletableFuture<List<KeyValue>>> pageReader) {
     this.engine = engine;
-    this.merge = merge;
+    this.pageReader = pageReader;
   }
 
   /** Creates the merge of the keys that start with {@code prefix}. */
@@ -93,7 +99,7 @@ public final class KeyScan implements Scan {
     }
     if (lastPage.isCompletedExceptionally() || isLastPageDelivered()) {
       CompletableFuture<List<KeyValue>> page = new CompletableFuture<>();
-      engine.submitInOrder(() -> merge.readPage(page));
+      engine.submitInOrder(() -> pageReader.accept(page));
       lastPage = page;
     }
     return lastPage;

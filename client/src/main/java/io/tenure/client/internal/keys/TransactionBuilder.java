@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** Collects a transaction's conditions and mutations. */
 public final class TransactionBuilder implements Transaction {
   private final ClientEngine engine;
-  private final Writes writes;
+  private final WritesProvider provider;
   private final List<Condition> conditions = new ArrayList<>();
   private final List<Mutation> mutations = new ArrayList<>();
   private final List<byte[]> readKeys = new ArrayList<>();
@@ -34,9 +34,9 @@ public final class TransactionBuilder implements Transaction {
   private int byteCount;
   private Writes.@Nullable LockRequest lockRequest;
 
-  public TransactionBuilder(ClientEngine engine, Writes writes) {
+  public TransactionBuilder(ClientEngine engine, WritesProvider provider) {
     this.engine = engine;
-    this.writes = writes;
+    this.provider = provider;
   }
 
   void addCondition(Condition condition) {
@@ -175,8 +175,24 @@ public final class TransactionBuilder implements Transaction {
   }
 
   private CompletableFuture<TransactionResult> submitWithResult() {
-    Operation.Transaction operation =
-        createOperation().allowCrossPartition(writes.getPartitionCount());
+    Operation.Transaction operation = createOperation();
+    int operationBytes = byteCount;
+    Writes.LockRequest request = lockRequest;
+    return provider.submitWrite(
+        operationBytes,
+        writes ->
+            submitWithResult(
+                writes,
+                operation.allowCrossPartition(writes.getPartitionCount()),
+                operationBytes,
+                request));
+  }
+
+  private static CompletableFuture<TransactionResult> submitWithResult(
+      Writes writes,
+      Operation.Transaction operation,
+      int byteCount,
+      Writes.@Nullable LockRequest lockRequest) {
     return lockRequest == null
         ? writes.submitTransaction(
             operation,
@@ -198,6 +214,13 @@ public final class TransactionBuilder implements Transaction {
               .formatted(readKeys.size()));
     }
     Operation.Transaction operation = createOperation();
+    int operationBytes = byteCount;
+    return provider.submitWrite(
+        operationBytes, writes -> submitTransaction(writes, operation, operationBytes));
+  }
+
+  private static CompletableFuture<Long> submitTransaction(
+      Writes writes, Operation.Transaction operation, int byteCount) {
     try {
       return writes.submitTransaction(operation, byteCount, Results::toVersion);
     } catch (IllegalArgumentException exception) {

@@ -25,7 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** Chooses how each put, delete, transaction and release by token is run. Thread-safe. */
-public final class Writes {
+public final class Writes implements WritesProvider {
   /** The lock that a transaction acquires. */
   record LockRequest(String name, LockOptions options) {}
 
@@ -113,5 +113,11 @@ public final class Writes {
                 Call.Priority.URGENT,
                 result -> Futures.completeWithResult(future, result, Results::toVoid)));
     return future;
+  }
+
+  @Override
+  public <T> CompletableFuture<T> submitWrite(
+      int byteCount, Function<Writes, CompletableFuture<T>> write) {
+    return write.apply(this);
   }
 }

@@ -146,6 +146,12 @@ public final class NodeLinks {
         address, unused -> new EndpointLink(this, address, Role.CLIENT, null));
   }
 
+  /** Closes the links of a failed bootstrap, so that the next one starts without their failures. */
+  public void discardEndpointLinks() {
+    List.copyOf(endpointLinks.values()).forEach(Link::closeConnection);
+    endpointLinks.clear();
+  }
+
   /** Returns the link to the current gateway, or null for a direct client. */
   public @Nullable EndpointLink findGatewayLink() {
     return gateway == null ? null : gateway.getCurrent();

@@ -4,8 +4,10 @@ import io.tenure.client.ClientStatistics;
 import io.tenure.runtime.Address;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -24,6 +26,8 @@ public final class ClientCounters {
   public final AtomicLong excessCalls = new AtomicLong();
 
   public final AtomicLong renewals = new AtomicLong();
+  public final AtomicLong lostHolds = new AtomicLong();
+  public final List<CallObserver> callObservers = new CopyOnWriteArrayList<>();
   private final Map<Address, Long> connectionsOpened = new HashMap<>();
 
   public synchronized void countConnection(Address address) {

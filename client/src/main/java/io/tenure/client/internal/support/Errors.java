@@ -61,6 +61,12 @@ public final class Errors {
     return expectedType.cast(result);
   }
 
+  /** Returns another exception with the code of {@code refusal}, for another caller. */
+  public static TenureException copyRefusal(TenureException refusal) {
+    return toException(
+        ErrorCode.valueOf(refusal.getCode().name()), String.valueOf(refusal.getMessage()));
+  }
+
   public static RefusedException createClosedException() {
     return new RefusedException(TenureException.Code.CLIENT_CLOSED, "the client is closed");
   }

@@ -1,8 +1,4 @@
-package io.tenure.core;
-
-import io.tenure.protocol.request.Condition;
-import io.tenure.protocol.request.Mutation;
-import io.tenure.protocol.request.Operation;
+package io.tenure.protocol.request;
 
 /** The label {@code operation} of a call in metrics and logs. */
 public enum CallType {
@@ -20,17 +16,25 @@ public enum CallType {
   OTHER;
 
   public static CallType classifyOperation(Operation operation) {
-    return switch (operation) {
-      case Operation.Get _ -> GET;
-      case Mutation.Acquire _ -> ACQUIRE;
-      case Mutation.Release _ -> RELEASE;
-      case Mutation _ -> WRITE;
-      case Operation.Transaction transaction -> classifyTransaction(transaction);
-      case Operation.Scan _, Operation.ListLocks _ -> SCAN;
-      case Operation.Renewal _ -> RENEW;
-      case Operation.ClaimNext _ -> CLAIM;
-      default -> OTHER;
-    };
+    if (operation instanceof Operation.Get) {
+      return GET;
+    }
+    if (operation instanceof Mutation.Acquire) {
+      return ACQUIRE;
+    }
+    if (operation instanceof Mutation) {
+      return operation instanceof Mutation.Release ? RELEASE : WRITE;
+    }
+    if (operation instanceof Operation.Transaction transaction) {
+      return classifyTransaction(transaction);
+    }
+    if (operation instanceof Operation.Scan || operation instanceof Operation.ListLocks) {
+      return SCAN;
+    }
+    if (operation instanceof Operation.Renewal) {
+      return RENEW;
+    }
+    return operation instanceof Operation.ClaimNext ? CLAIM : OTHER;
   }
 
   /** A conditional write is sent as a transaction with one mutation. */
@@ -43,6 +47,6 @@ public enum CallType {
         return FENCED_WRITE;
       }
     }
-    return classifyOperation(transaction.mutations().getFirst());
+    return classifyOperation(transaction.mutations().get(0));
   }
 }
