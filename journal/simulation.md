@@ -115,3 +115,10 @@ This was the only failure in seeds 700,000 to 740,499, which ran on seven succes
 
 When R7 promotes a replica whose machine lost power, the time it was off does not count, even if another
 restarted replica kept power and could prove it. Leases then expire late, never early.
+
+## The cost of a seed
+
+A profile of 400 seeds is flat: the simulator's checks take 21%, Raft 10%, and no method over 4%. So a campaign's length follows from the cores alone.
+
+- A directory summed its files' sizes at every growing write. That was 2.6% on average, but seed 20305401 had 16,000 archive files and ran out of real time. The sum is now kept current; the trace hash of the 400 seeds is unchanged.
+- Huge pages and compact headers took 2,108 ms of CPU per seed against 2,313, in one pair that ran side by side on a busy machine, compilation included.

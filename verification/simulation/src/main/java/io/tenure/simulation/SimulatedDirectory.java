@@ -5,9 +5,11 @@ import io.tenure.runtime.DiskFile;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
@@ -20,6 +22,11 @@ public final class SimulatedDirectory implements Directory {
   private final Map<String, Inode> durableEntries = new TreeMap<>();
   private final List<EntryChange> unsyncedChanges = new ArrayList<>();
   private Map<String, Inode> visibleEntries = new TreeMap<>();
+
+  /** The values of {@code visibleEntries}, whose sizes add up to {@code usedBytes}. */
+  private final Set<Inode> visibleInodes = new HashSet<>();
+
+  private long usedBytes;
 
   /** A creation (no source), a deletion (no target) or a rename. */
   private record EntryChange(
@@ -60,7 +67,7 @@ public final class SimulatedDirectory implements Directory {
       inode = new Inode();
       submitChange(new EntryChange(inode, null, name, null));
     }
-    return new SimulatedFile(disk, inode);
+    return new SimulatedFile(disk, this, inode);
   }
 
   @Override
@@ -134,6 +141,7 @@ public final class SimulatedDirectory implements Directory {
     durableEntries.clear();
     files.forEach((name, content) -> durableEntries.put(name, new Inode(content)));
     visibleEntries = getCachedEntries();
+    recountUsedBytes();
   }
 
   /** Durably deletes every file. No process may be using the directory. */
@@ -142,17 +150,22 @@ public final class SimulatedDirectory implements Directory {
   }
 
   long getUsedBytes() {
-    long usedBytes = 0;
-    for (Inode inode : visibleEntries.values()) {
-      usedBytes += inode.getView().getSize();
-    }
     return usedBytes;
+  }
+
+  void updateView(Inode inode, Inode.Change change) {
+    int previousSize = inode.getView().getSize();
+    change.applyTo(inode.getView());
+    if (visibleInodes.contains(inode)) {
+      usedBytes += inode.getView().getSize() - previousSize;
+    }
   }
 
   /** Makes the page cache's state the visible one. */
   void resetView() {
     visibleEntries = getCachedEntries();
     visibleEntries.values().forEach(Inode::resetView);
+    recountUsedBytes();
   }
 
   void losePower() {
@@ -191,6 +204,36 @@ public final class SimulatedDirectory implements Directory {
   }
 
   private void submitChange(EntryChange change) {
-    disk.submitChange(() -> change.applyTo(visibleEntries), () -> unsyncedChanges.add(change));
+    disk.submitChange(() -> updateEntries(change), () -> unsyncedChanges.add(change));
+  }
+
+  private void updateEntries(EntryChange change) {
+    change.applyTo(visibleEntries);
+    if (change.replacedInode() != null) {
+      removeVisibleInode(change.replacedInode());
+    }
+    if (change.target() == null) {
+      removeVisibleInode(change.inode());
+    } else {
+      addVisibleInode(change.inode());
+    }
+  }
+
+  private void recountUsedBytes() {
+    visibleInodes.clear();
+    usedBytes = 0;
+    visibleEntries.values().forEach(this::addVisibleInode);
+  }
+
+  private void addVisibleInode(Inode inode) {
+    if (visibleInodes.add(inode)) {
+      usedBytes += inode.getView().getSize();
+    }
+  }
+
+  private void removeVisibleInode(Inode inode) {
+    if (visibleInodes.remove(inode)) {
+      usedBytes -= inode.getView().getSize();
+    }
   }
 }

@@ -9,11 +9,13 @@ import java.nio.channels.ClosedChannelException;
 /** An open handle of an {@link Inode}. */
 final class SimulatedFile implements DiskFile {
   private final SimulatedDisk disk;
+  private final SimulatedDirectory directory;
   private final Inode inode;
   private boolean closed;
 
-  SimulatedFile(SimulatedDisk disk, Inode inode) {
+  SimulatedFile(SimulatedDisk disk, SimulatedDirectory directory, Inode inode) {
     this.disk = disk;
+    this.directory = directory;
     this.inode = inode;
   }
 
@@ -70,7 +72,8 @@ final class SimulatedFile implements DiskFile {
   }
 
   private void submitChange(Inode.Change change) {
-    disk.submitChange(() -> change.applyTo(inode.getView()), () -> inode.addUnsyncedChange(change));
+    disk.submitChange(
+        () -> directory.updateView(inode, change), () -> inode.addUnsyncedChange(change));
   }
 
   private void checkOpen() throws IOException {
