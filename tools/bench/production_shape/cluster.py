@@ -4,6 +4,7 @@ import json
 import os
 import re
 import subprocess
+import sys
 import time
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -12,6 +13,15 @@ from pathlib import Path
 NODE_COUNT = 3
 MANAGER_PORT_OFFSET = 100
 START_TIMEOUT_SECONDS = 300
+COMPETITOR_SCRIPT = """
+import time
+while True:
+    end_time = time.thread_time() + 0.004
+    start_time = time.monotonic()
+    while time.thread_time() < end_time:
+        pass
+    time.sleep(max(0, start_time + 0.02 - time.monotonic()))
+"""
 
 
 @dataclass(frozen=True)
@@ -27,6 +37,7 @@ class Shape:
     nodes_per_host: int = 1
     process_per_node: bool = False
     scatter_width: int | None = None
+    manager_settings: Sequence[str] = ()
 
 
 def pin_command(cores: Sequence[int], command: Sequence[object]) -> list[str]:
@@ -54,6 +65,7 @@ class Cluster:
         self.shape, self.directory, self.cleanup = shape, directory, cleanup
         self.node_cores = [cores[index * shape.cores_per_node * shape.nodes_per_host :][: shape.cores_per_node * shape.nodes_per_host] for index in range(NODE_COUNT)]
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        self.memory_groups: list[Path] = []
         security = directory / "security"
         self.server_options = [f"--security-dir={security}"] if shape.secure else []
         self.credentials = [f"--ca-file={security}/ca.pem", f"--certificate-file={security}/admin.pem"] if shape.secure else []
@@ -79,15 +91,17 @@ class Cluster:
         managers = self.list_addresses(MANAGER_PORT_OFFSET)
         for index in range(NODE_COUNT):
             group = create_memory_group(f"tenure-{os.getpid()}-{index}", round(self.shape.memory_gib * self.shape.nodes_per_host * 2**30), self.cleanup)
-            self.start_server("manager", f"manager-{index}", index, group, "", "--listen", managers[index])
-            self.start_nodes(index, group, managers)
+            self.memory_groups.append(group)
+            self.start_server("manager", f"manager-{index}", index, "", "--listen", managers[index], *(f"--set={setting}" for setting in self.shape.manager_settings))
+            self.start_nodes(index)
         if is_new:
             options = ["--nodes", NODE_COUNT * self.shape.nodes_per_host] if self.shape.nodes_per_host > 1 else []
             options += [] if self.shape.scatter_width is None else ["--scatter-width", self.shape.scatter_width]
             self.run_command("init", "--managers", ",".join(managers), "--partitions", self.shape.partition_count * self.shape.nodes_per_host, *options, *self.credentials)
         self.wait_until_healthy()
 
-    def start_nodes(self, index: int, group: Path, managers: Sequence[str]) -> None:
+    def start_nodes(self, index: int) -> None:
+        managers = self.list_addresses(MANAGER_PORT_OFFSET)
         node_count = self.shape.nodes_per_host
         process_count = node_count if self.shape.process_per_node else 1
         # As under `tenure host run`, a host's JVMs divide its memory and its compiler threads.
@@ -95,19 +109,24 @@ class Cluster:
         for offset in range(process_count):
             name = f"node-{index}-{offset}" if process_count > 1 else f"node-{index}"
             java_options = f"-Xlog:async -Xlog:gc:{self.directory}/gc-{name}.log:timemillis:filecount=0 {share_options} {self.shape.node_java_options}"
-            self.start_server("node", name, index, group, java_options, "--name", name, "--host", f"host-{index}", "--managers", ",".join(managers),
+            self.start_server("node", name, index, java_options, "--name", name, "--host", f"host-{index}", "--managers", ",".join(managers),
                               "--listen", f"127.0.0.1:{self.shape.base_port + index * node_count + offset}",
                               *([f"--nodes={node_count}"] if node_count > process_count else []), *(f"--set={setting}" for setting in self.shape.settings))
 
-    def start_server(self, role: str, name: str, index: int, group: Path, java_options: str, *options: str) -> None:
+    def start_server(self, role: str, name: str, index: int, java_options: str, *options: str) -> None:
         command = [self.shape.launcher, role, "run", "--data-dir", self.directory / name, *self.server_options, *options]
         with open(self.directory / f"{name}.log", "a") as log:
             process = subprocess.Popen(
-                ["sh", "-c", 'echo $$ >"$0" && exec "$@"', group / "cgroup.procs", *pin_command(self.node_cores[index], command)],
+                ["sh", "-c", 'echo $$ >"$0" && exec "$@"', self.memory_groups[index] / "cgroup.procs", *pin_command(self.node_cores[index], command)],
                 stdout=log, stderr=log, env=os.environ | {"TENURE_JAVA_OPTS": java_options})
         self.cleanup.enter_context(process)
         self.cleanup.callback(process.kill)
         self.processes[name] = process
+
+    def start_competitors(self, cleanup: contextlib.ExitStack) -> None:
+        """Starts a process on each server CPU that takes a fifth of its time."""
+        for core in (core for cores in self.node_cores for core in cores):
+            cleanup.callback(cleanup.enter_context(subprocess.Popen(pin_command([core], [sys.executable, "-c", COMPETITOR_SCRIPT]))).kill)
 
     def check_processes(self) -> None:
         for name, process in self.processes.items():
