@@ -10,7 +10,7 @@ It shared two cores of a busy machine, so the times below are single runs and on
 | One client sent 1,500 atomic reads of three 1 MiB values. Eight succeeded. 90 s after its exit a node still used 1.3 CPUs, and every further such read timed out | Steps had no deadline, so a participant evaluated all that their home had given up. Each retry added more | Fixed in 9c5ba15d. All 1,500 then succeeded through a gateway, and 100 such reads took 1.2 s instead of 14.3 |
 | In an outage, Python and Go took one call timeout for each member to release a group: 42 s for 21 members and a timeout of 2 s | They continued after each failure | The release ends at the first failure. Parallel releases would free more, but Python cannot always start threads at exit |
 | A client that did not read could queue 64 MiB of atomic reads for each node in a gateway, whatever its share | The gateway took every transaction's result for a write's, which it must deliver | It refuses results with index 0, and the pages of merged scans. Only the former has a test. The values that writes get are still limited only by the 64 MiB |
-| An atomic read of a leased key and ten keys with 100 writes/s each took 1.6 to 12.7 s, and 59 ms without the leased key | A leased key cannot be locked, so T9 repeats its rounds | A [known issue](../docs/known-issues.md) |
+| An atomic read of a leased key and ten keys with 100 writes/s each took 1.6 to 12.7 s, and 59 ms without the leased key | A leased key cannot be locked, so T9 repeats its rounds | Fixed by [read locks](read-locks.md) |
 
 ## Tried without a wrong answer
 

@@ -19,7 +19,7 @@ pub enum Invariant {
     NoEffectAfterRefusal,
     /// Without any timeout or client, some step is enabled until no waiter, intent or decision remains.
     Progress,
-    /// A call never waits for an intent whose prepare arrived after it.
+    /// A call never waits for an intent whose prepare arrived after it, and no waiting call changes a read's locked key.
     NoStarvation,
     /// The report after a forced recovery lists every partially applied transaction.
     PartialTransactionReported,

@@ -38,7 +38,7 @@ fn list_transaction_scenarios() -> Vec<Scenario> {
     use crate::transaction::{Call, CallKind, Mutation::{self, *}, TransactionModel, A, B, C, D};
     let create_write = |name, written_keys| Call {
         name, kind: CallKind::Write, read_keys: 0, required_absent_keys: 0, written_keys, deleted_keys: 0,
-        is_fenced: false, max_attempts: 1,
+        is_fenced: false, keeps_read_locks: false, bypasses_read_locks: false, max_attempts: 1,
     };
     let create_read = |name, read_keys| Call { kind: CallKind::Read, read_keys, ..create_write(name, 0) };
     let allow_retry = |call| Call { max_attempts: 2, ..call };
@@ -55,6 +55,11 @@ fn list_transaction_scenarios() -> Vec<Scenario> {
     let locking_read = Call { read_keys: A | C, ..create_write("read a, c with intents", 0) };
     let delete_a = Call { deleted_keys: A, ..create_write("delete a", 0) };
     let delete_a_put_c = Call { deleted_keys: A, ..create_write("delete a, put c", C) };
+    let keep_locks = |call| Call { keeps_read_locks: true, ..call };
+    let (locked_ac, locked_acd) = (keep_locks(read_ac), keep_locks(read_acd));
+    let expire_a = Call { bypasses_read_locks: true, name: "the lease of a ends", ..delete_a };
+    let early_put_a = Call { bypasses_read_locks: true, name: "put a past the locks", ..put_a };
+    let delete_b = Call { deleted_keys: B, ..create_write("delete b", 0) };
     let fenced_ac = Call { is_fenced: true, ..create_write("fenced put a, c", A | C) };
     let fenced_acd = Call { is_fenced: true, ..create_write("fenced put a, c, d", A | C | D) };
     let fenced_a = Call { is_fenced: true, ..create_write("fenced put a", A) };
@@ -93,6 +98,9 @@ fn list_transaction_scenarios() -> Vec<Scenario> {
         check_rules("T/safe/read-only", &[read_ac, put_ac, delete_a_put_c, put_a], [2, 1, 0]),
         check_rules("T/safe/read-only-3-partitions", &[read_acd, put_ac, put_cd], [1, 1, 0]),
         check_rules("T/safe/read-only-fenced", &[read_ac, fenced_a_get_c, next_grant, put_a, put_c], [1, 0, 0]),
+        check_rules("T/safe/read-locks", &[locked_ac, put_ac, put_a, expire_a, put_c], [1, 1, 0]),
+        check_rules("T/safe/read-locks-3-partitions", &[locked_acd, put_ac, put_cd, delete_b], [1, 1, 0]),
+        check_rules("T/safe/read-locks-absent-key", &[locked_ac, early_put_a, expire_a, put_c, put_c], [1, 1, 0]),
         check_rules("T/safe/read-with-intents", &[allow_retry(locking_read), put_ac, put_a], [2, 1, 0]),
         use_random_walks(check_rules("T/safe/random-fenced", &large_calls, [3, 2, 1])),
         use_random_walks(check_rules("T/safe/random-mixed", &mixed_calls, [3, 2, 1])),
@@ -144,6 +152,16 @@ fn list_transaction_scenarios() -> Vec<Scenario> {
         drop_clause("T9/read-rounds-overlap", ReadRoundsOverlap, &[read_ac, put_ac], [0, 0, 0], StrictSerializability),
         drop_clause("T9/absent-key-not-compared", AbsentKeyNotCompared, &[read_ac, put_ac, delete_a_put_c], [0, 0, 0],
             StrictSerializability),
+        drop_clause("T9/read-locks-delay-nothing", ReadLocksDelayNothing, &[locked_ac, put_a], [0, 0, 0], NoStarvation),
+        drop_clause("T9/read-locks-in-any-order", ReadLocksInAnyOrder, &[locked_ac, put_ac], [0, 0, 0], Progress),
+        drop_clause("T9/read-locks-delay-second-round", SecondRoundWaitsBehindReadLock, &[locked_ac, put_a], [0, 0, 0],
+            Progress),
+        drop_clause("T9/read-locks-replace-second-round", ReadLocksReplaceSecondRound,
+            &[locked_ac, put_a, expire_a, put_c], [0, 0, 0], StrictSerializability),
+        drop_clause("T9/read-locks-compare-all-removals", LockedReadComparesAllRemovals, &[locked_ac, delete_b],
+            [0, 0, 0], NoStarvation),
+        drop_clause("T9/read-locks-compare-no-removal", LockedReadComparesNoRemoval,
+            &[locked_ac, early_put_a, expire_a, put_c, put_c], [0, 0, 0], StrictSerializability),
     ]
 }
 

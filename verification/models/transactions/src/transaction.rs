@@ -55,6 +55,12 @@ pub enum Mutation {
     SingleReadRound,
     ReadRoundsOverlap,
     AbsentKeyNotCompared,
+    ReadLocksDelayNothing,
+    ReadLocksInAnyOrder,
+    SecondRoundWaitsBehindReadLock,
+    ReadLocksReplaceSecondRound,
+    LockedReadComparesAllRemovals,
+    LockedReadComparesNoRemoval,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -75,6 +81,11 @@ pub struct Call {
     pub written_keys: u8,
     pub deleted_keys: u8,
     pub is_fenced: bool,
+    /// A read whose first round keeps its keys locked in memory.
+    pub keeps_read_locks: bool,
+    /// A write that waits for no read lock. It stands for the end of a lease, an expiry, or a write that was past the
+    /// locks when the read arrived.
+    pub bypasses_read_locks: bool,
     /// How many copies of the request may arrive, at any time, also after the reply.
     pub max_attempts: u8,
 }
@@ -232,6 +243,11 @@ struct ReadState {
     read_counts: [u8; PARTITION_COUNT],
     values: Values,
     delete_counts: [u8; PARTITION_COUNT],
+    locked_keys: u8,
+    /// The locked keys that were deleted since their first read.
+    removed_keys: u8,
+    /// Whether a read lock was lost or bypassed, which alone may end a read with locks.
+    is_disturbed: bool,
 }
 
 #[derive(Clone, Copy, Hash, Default)]
@@ -264,6 +280,11 @@ impl State {
 
     fn send_reply(&mut self, call: u8, outcome: Outcome) {
         self.calls[call as usize].reply.get_or_insert(outcome);
+    }
+
+    fn drop_read_locks(&mut self, partition: usize) {
+        self.read.is_disturbed |= self.read.locked_keys & PARTITION_KEYS[partition] != 0;
+        self.read.locked_keys &= !PARTITION_KEYS[partition];
     }
 
     fn get_completed_calls(&self) -> u8 {
@@ -369,7 +390,21 @@ impl TransactionModel {
                 .attempts
                 .iter()
                 .any(|other| other.id.call < waiter.id.call && self.get_home(other.id) == partition);
+        let call = self.get_call(waiter.id);
+        let locked_keys = state.read.locked_keys & PARTITION_KEYS[partition];
+        if call.keeps_read_locks && locked_keys != 0 && self.mutation != Mutation::SecondRoundWaitsBehindReadLock {
+            return false;
+        }
+        if call.bypasses_read_locks {
+            return self.is_blocked_by_intent(state, partition, waiter);
+        }
+        // The product's read sees the uncommitted rows, and answers after their commit.
+        let awaits_commit = call.keeps_read_locks && state.partitions[partition].uncommitted_record.is_some();
+        let awaits_read_lock =
+            call.get_changed_keys() & locked_keys != 0 && self.mutation != Mutation::ReadLocksDelayNothing;
         self.is_blocked_by_intent(state, partition, waiter)
+            || awaits_commit
+            || awaits_read_lock
             || follows_fenced_write
             || follows_same_client
             || !bypasses_queue && earlier_waiters.any(|earlier| self.is_delayed_by(waiter, earlier, partition))
@@ -480,15 +515,26 @@ impl TransactionModel {
         let is_compared = has_absent_key && self.mutation != Mutation::AbsentKeyNotCompared;
         let delete_count = if is_compared { state.partitions[partition].delete_count } else { 0 };
         let values = copy_values(state.read.values, &state.values, keys);
+        let keeps_read_locks = self.get_call(id).keeps_read_locks;
         let read = &mut state.read;
-        if read.read_counts[partition] == 1 && (values != read.values || delete_count != read.delete_counts[partition])
-        {
+        let has_removal = match self.mutation {
+            _ if read.locked_keys & keys == 0 => delete_count != read.delete_counts[partition],
+            Mutation::LockedReadComparesAllRemovals => delete_count != read.delete_counts[partition],
+            Mutation::LockedReadComparesNoRemoval => false,
+            _ => has_absent_key && read.removed_keys & keys != 0,
+        };
+        if read.read_counts[partition] == 1 && (values != read.values || has_removal) {
+            if keeps_read_locks && !read.is_disturbed {
+                state.violation = Some(Invariant::NoStarvation);
+            }
             self.abandon_read(state, id);
             return "returns another version, which ends the read";
         }
         read.values = values;
         read.delete_counts[partition] = delete_count;
         read.read_counts[partition] += 1;
+        read.locked_keys &= !keys;
+        read.locked_keys |= if keeps_read_locks && read.read_counts[partition] == 1 { keys } else { 0 };
         if list_bits(get_partitions(all_keys)).any(|other| read.read_counts[other] < self.get_read_round_count()) {
             return "answers";
         }
@@ -503,7 +549,7 @@ impl TransactionModel {
     }
 
     fn get_read_round_count(&self) -> u8 {
-        2 - u8::from(self.mutation == Mutation::SingleReadRound)
+        2 - u8::from(matches!(self.mutation, Mutation::SingleReadRound | Mutation::ReadLocksReplaceSecondRound))
     }
 
     fn apply_part(&self, state: &mut State, partition: usize, id: AttemptId, previous_values: Values) {
@@ -518,6 +564,9 @@ impl TransactionModel {
         let call = self.get_call(id);
         state.values = copy_values(state.values, &new_values, call.get_changed_keys() & PARTITION_KEYS[partition]);
         state.partitions[partition].delete_count += u8::from(call.deleted_keys & PARTITION_KEYS[partition] != 0);
+        let locked_keys = state.read.locked_keys & PARTITION_KEYS[partition];
+        state.read.removed_keys |= call.deleted_keys & locked_keys;
+        state.read.is_disturbed |= call.bypasses_read_locks && call.get_changed_keys() & locked_keys != 0;
     }
 
     fn commit_record(&self, state: &mut State, partition: usize, sends_reply: bool) {
@@ -815,7 +864,11 @@ impl TransactionModel {
             let read_count = state.read.read_counts[partition];
             let is_next = Some(read_count) == min_read_count || self.mutation == Mutation::ReadRoundsOverlap;
             let is_queued = state.partitions[partition].queue.iter().any(|waiter| waiter.id == id);
-            if is_next && !is_queued && read_count < self.get_read_round_count() {
+            let is_in_order = read_count > 0
+                || !self.calls[call].keeps_read_locks
+                || self.mutation == Mutation::ReadLocksInAnyOrder
+                || list_bits(partitions).all(|other| other >= partition || state.read.read_counts[other] > 0);
+            if is_next && is_in_order && !is_queued && read_count < self.get_read_round_count() {
                 let mut next = *state;
                 let result = self.submit_task(&mut next, partition, Waiter { id, task: Task::Read });
                 add(next, line!(), format_args!("P{partition} receives read {} of {id} and {result}", read_count + 1));
@@ -837,6 +890,14 @@ impl TransactionModel {
             }
             add_step!(successors, next, "P{home} closes {id} after a timeout");
         }
+        for (partition, keys) in PARTITION_KEYS.iter().enumerate() {
+            if state.read.locked_keys & keys != 0 && state.timeout_count < self.max_timeouts {
+                let mut next = *state;
+                next.timeout_count += 1;
+                next.drop_read_locks(partition);
+                add_step!(successors, next, "P{partition} drops the read's locks after a timeout");
+            }
+        }
         for partition in (0..PARTITION_COUNT).filter(|_| state.failover_count < self.max_failovers) {
             self.add_failovers(state, partition, successors);
         }
@@ -846,6 +907,7 @@ impl TransactionModel {
         let stored = &state.partitions[partition];
         let has_volatile_state = stored.uncommitted_record.is_some()
             || !stored.queue.is_empty()
+            || state.read.locked_keys & PARTITION_KEYS[partition] != 0
             || stored.intents.iter().any(|intent| intent.is_commit.is_some())
             || state.attempts.iter().any(|attempt| self.get_home(attempt.id) == partition);
         let keeps_old_primary = state.is_quiescent()
@@ -855,6 +917,7 @@ impl TransactionModel {
         }
         let mut next = *state;
         next.failover_count += 1;
+        next.drop_read_locks(partition);
         next.partitions[partition].has_deposed_primary |= keeps_old_primary;
         next.partitions[partition].queue = BoundedList::default();
         next.attempts.retain(|attempt| self.get_home(attempt.id) != partition);

@@ -5,7 +5,9 @@ import io.tenure.protocol.PartitionLists;
 import io.tenure.protocol.RecordId;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
+import io.tenure.runtime.Extensions;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one primary asks of another for a transaction across partitions. Only nodes may send it: the
@@ -33,7 +35,11 @@ public sealed interface TransactionStep extends Operation {
               reader.readString(),
               reader.readBoolean(),
               decodePart(reader));
-      case Read.TYPE -> new Read(reader.readBoolean(), decodePart(reader));
+      case Read.TYPE ->
+          new Read(
+              reader.readBoolean(),
+              decodePart(reader),
+              Extensions.decode(reader).findValue(Read.LOCK_OWNER_TAG, AttemptId::decode));
       case Commit.TYPE ->
           new Commit(AttemptId.decode(reader), reader.readVarLong(), reader.readVarLong());
       case Abort.TYPE -> new Abort(AttemptId.decode(reader));
@@ -74,15 +80,21 @@ public sealed interface TransactionStep extends Operation {
    * One round of a read without intents (T9). Gets a refusal, or a {@link Result.Written} with the
    * index of the read. Its counters are the index of the partition's last removal of a key, and
    * then the version of each key of {@code part}.
+   *
+   * @param lockOwner if set, the round that returns values keeps its keys locked until the other
+   *     round, an {@link Abort} or a timeout. A participant may ignore it
    */
-  record Read(boolean returnsValues, Operation.Transaction part) implements TransactionStep {
+  record Read(boolean returnsValues, Operation.Transaction part, @Nullable AttemptId lockOwner)
+      implements TransactionStep {
     static final int TYPE = 34;
+    private static final int LOCK_OWNER_TAG = 51;
 
     @Override
     public void encode(ByteWriter writer) {
       writer.writeByte(TYPE);
       writer.writeBoolean(returnsValues);
       part.encode(writer);
+      Extensions.writeValue(writer, LOCK_OWNER_TAG, lockOwner, AttemptId::encode);
     }
   }
 

@@ -66,10 +66,13 @@ final class Decisions {
     this.responder = responder;
   }
 
+  AttemptId createAttemptId(long primaryEpoch) {
+    return new AttemptId(
+        state.committed.keyspace.partition(), primaryEpoch, ++resources.lastAttemptNumber);
+  }
+
   AttemptId openAttempt(long primaryEpoch) {
-    AttemptId attempt =
-        new AttemptId(
-            state.committed.keyspace.partition(), primaryEpoch, ++resources.lastAttemptNumber);
+    AttemptId attempt = createAttemptId(primaryEpoch);
     openAttempts.add(attempt);
     return attempt;
   }

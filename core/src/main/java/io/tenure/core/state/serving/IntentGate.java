@@ -162,6 +162,13 @@ final class IntentGate {
     lockKeys(call, IntentLocks.listModes(call.request.operation()));
   }
 
+  /** Like {@link #startPart}, with a {@code lock} that already has the keys. */
+  void resumePart(TrackedCall call, IntentLocks.Lock lock, PartHandler handler) {
+    call.handler = handler;
+    call.lock = lock;
+    starter.accept(call);
+  }
+
   /**
    * Returns the call that the primary is to evaluate now, or null if this gate has dealt with it.
    */

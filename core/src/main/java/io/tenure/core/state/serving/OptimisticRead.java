@@ -1,11 +1,13 @@
 package io.tenure.core.state.serving;
 
 import io.tenure.core.state.StepSender;
+import io.tenure.protocol.AttemptId;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.Result;
 import io.tenure.protocol.request.TransactionPart;
 import io.tenure.protocol.request.TransactionStep;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the parts of a transaction twice, without a record (T9). If nothing has changed, all values
@@ -16,6 +18,10 @@ final class OptimisticRead {
   private final IntentGate.TrackedCall call;
   private final Operation.Transaction transaction;
   private final List<TransactionPart> parts;
+
+  /** If set, the first round keeps its keys locked until the second. */
+  private final @Nullable AttemptId lockOwner;
+
   private final Runnable onChanged;
   private final Result.Written[] firstResults;
   private int awaitedCount;
@@ -28,27 +34,49 @@ final class OptimisticRead {
       IntentGate.TrackedCall call,
       Operation.Transaction transaction,
       List<TransactionPart> parts,
+      @Nullable AttemptId lockOwner,
       Runnable onChanged) {
     this.sender = sender;
     this.call = call;
     this.transaction = transaction;
     this.parts = parts;
+    this.lockOwner = lockOwner;
     this.onChanged = onChanged;
     this.firstResults = new Result.Written[parts.size()];
   }
 
   void startRead() {
-    sendRound(/* first= */ true);
+    if (lockOwner == null) {
+      sendRound(/* first= */ true);
+    } else {
+      awaitedCount = parts.size();
+      sendRead(/* first= */ true, 0);
+    }
   }
 
   private void sendRound(boolean first) {
     awaitedCount = parts.size();
-    for (int i = 0; i < parts.size(); i++) {
-      int partIndex = i;
-      sender.sendStep(
-          parts.get(i).partition(),
-          new TransactionStep.Read(first, parts.get(i).operation()),
-          result -> handleResult(first, partIndex, result));
+    for (int partIndex = 0; partIndex < parts.size(); partIndex++) {
+      sendRead(first, partIndex);
+    }
+  }
+
+  private void sendRead(boolean first, int partIndex) {
+    TransactionPart part = parts.get(partIndex);
+    sender.sendStep(
+        part.partition(),
+        new TransactionStep.Read(first, part.operation(), lockOwner),
+        result -> {
+          handleResult(first, partIndex, result);
+          if (first && lockOwner != null && call.isAnswered()) {
+            releaseLocks(lockOwner, partIndex + 1);
+          }
+        });
+  }
+
+  private void releaseLocks(AttemptId owner, int partCount) {
+    for (TransactionPart part : parts.subList(0, partCount)) {
+      sender.sendStep(part.partition(), new TransactionStep.Abort(owner), _ -> {});
     }
   }
 
@@ -68,6 +96,8 @@ final class OptimisticRead {
         call.sendResult(refusal);
       } else if (--awaitedCount == 0) {
         sendRound(/* first= */ false);
+      } else if (lockOwner != null) {
+        sendRead(/* first= */ true, partIndex + 1); // Ascending order cannot deadlock (T7).
       }
     } else if (hasChanged(firstResults[partIndex], written)) {
       ended = true;

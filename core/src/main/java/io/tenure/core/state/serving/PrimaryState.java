@@ -319,7 +319,7 @@ public final class PrimaryState {
   private void onEffect(Effect effect) {
     claimQueues.onEffect(effect);
     if (transactions != null && effect instanceof Effect.KeyRemoval) {
-      transactions.onKeyRemoved();
+      transactions.onKeyRemoved(effect.key());
     }
     if (effect instanceof Effect.LockChange change) {
       polls.onLockChanged(change);

@@ -98,7 +98,7 @@ final class TransactionCoordinator {
               ErrorCode.INVALID_ARGUMENT,
               "a transaction across partitions cannot be an ordered write"));
     } else if (!transaction.isWrite() && !hasFence()) {
-      readOptimistically();
+      readOptimistically(/* keepsLocks= */ false);
     } else if (!transaction.isWrite() || home.admission.admitCall(call)) {
       startAttempt(/* parallel= */ parts.size() > 2);
     }
@@ -133,7 +133,7 @@ final class TransactionCoordinator {
     return transaction.conditions().stream().anyMatch(Condition.LockHeld.class::isInstance);
   }
 
-  private void readOptimistically() {
+  private void readOptimistically(boolean keepsLocks) {
     if (call.isExpired()) {
       call.sendResult(
           new Result.Failure(
@@ -145,6 +145,7 @@ final class TransactionCoordinator {
             call,
             transaction,
             parts,
+            keepsLocks ? home.decisions.createAttemptId(call.getRequest().primaryEpoch()) : null,
             () -> startAttempt(/* parallel= */ false))
         .startRead();
   }
@@ -349,7 +350,7 @@ final class TransactionCoordinator {
     } else if (refusal instanceof Result.Failure failure
         && failure.limitName().equals(TransactionStep.KEY_LEASED)
         && !hasFence()) {
-      readOptimistically(); // A key with a lease cannot be locked.
+      readOptimistically(/* keepsLocks= */ true); // A key with a lease can have no intent.
     } else {
       home.responder.sendObservedResult(call, state.getLastIndex(), refusal);
     }

@@ -25,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,6 +71,7 @@ final class TransactionParticipant {
   private final Responder responder;
   private final PartEvaluator evaluator;
   private final IntentGate gate;
+  private final ReadLocks readLocks;
   private final int partition;
 
   /** The prepares that have not been evaluated. */
@@ -95,6 +97,7 @@ final class TransactionParticipant {
     this.responder = responder;
     this.evaluator = evaluator;
     this.gate = gate;
+    this.readLocks = new ReadLocks(resources.loop, state.intents);
     this.partition = state.committed.keyspace.partition();
     this.lastRemovalIndex = state.getLastIndex();
   }
@@ -110,8 +113,9 @@ final class TransactionParticipant {
     addPart(intent, prepareIndex, lock);
   }
 
-  void onKeyRemoved() {
+  void onKeyRemoved(byte[] key) {
     lastRemovalIndex = state.getLastIndex();
+    readLocks.onKeyRemoved(key, lastRemovalIndex);
   }
 
   void handlePrepare(ClientCall original, TransactionStep.Prepare prepare) {
@@ -135,13 +139,44 @@ final class TransactionParticipant {
   }
 
   void handleRead(ClientCall original, TransactionStep.Read read) {
+    AttemptId owner = read.lockOwner();
+    if (owner != null && !read.returnsValues() && tryResumeRead(original, read, owner)) {
+      return;
+    }
     IntentGate.TrackedCall call = gate.new TrackedCall(original, read.part());
     gate.startPart(
         call,
         (lock, readKeys) -> {
-          state.intents.releaseLock(lock);
-          readPart(call, read, readKeys);
+          if (owner != null && read.returnsValues()) {
+            readLocks.keepLock(owner, lock, lastRemovalIndex);
+          } else {
+            state.intents.releaseLock(lock);
+          }
+          readPart(call, read, readKeys, () -> lastRemovalIndex);
         });
+  }
+
+  /** A second round uses the first one's lock, for which the calls ahead of it may be waiting. */
+  private boolean tryResumeRead(ClientCall original, TransactionStep.Read read, AttemptId owner) {
+    ReadLocks.ReadLock kept = readLocks.resumeLock(owner);
+    if (kept == null) {
+      return false;
+    }
+    IntentGate.TrackedCall call =
+        gate.new TrackedCall(original, read.part()) {
+          @Override
+          void onAnswered() {
+            readLocks.forgetLock(owner);
+          }
+        };
+    gate.resumePart(
+        call,
+        kept.lock,
+        (lock, readKeys) -> {
+          state.intents.releaseLock(lock);
+          readPart(call, read, readKeys, () -> kept.lastRemovalIndex);
+        });
+    return true;
   }
 
   void handleCommit(ClientCall original, TransactionStep.Commit commit) {
@@ -157,6 +192,7 @@ final class TransactionParticipant {
   }
 
   void handleAbort(ClientCall call, TransactionStep.Abort abort) {
+    readLocks.releaseLock(abort.attempt());
     ClientCall prepare = preparesByAttempt.get(abort.attempt());
     if (prepare != null) {
       prepare.sendResult(ATTEMPT_ENDED);
@@ -243,12 +279,14 @@ final class TransactionParticipant {
         : account.createRefusal("the intents of partition " + partition);
   }
 
-  private void readPart(ClientCall call, TransactionStep.Read read, List<Key> readKeys) {
+  /** Calls {@code removalIndex} after it has expired the due keys. */
+  private void readPart(
+      ClientCall call, TransactionStep.Read read, List<Key> readKeys, LongSupplier removalIndex) {
     evaluator.expireObservedState(read.part(), readKeys);
     Result result = evaluator.predictResult(read.part(), call);
     long index = state.getLastIndex();
     if (result instanceof Result.Written written) {
-      List<Long> stamps = new ArrayList<>(List.of(lastRemovalIndex));
+      List<Long> stamps = new ArrayList<>(List.of(removalIndex.getAsLong()));
       readKeys.forEach(key -> stamps.add(state.getLatestRow(key).getVersion()));
       // A removal is compared with the index of the read, which a failover must not give to another
       // record.

@@ -100,8 +100,8 @@ final class Transactions {
   }
 
   /** Reports the removal of a key by the record that was appended last. */
-  void onKeyRemoved() {
-    participant.onKeyRemoved();
+  void onKeyRemoved(byte[] key) {
+    participant.onKeyRemoved(key);
   }
 
   /** The participants of the open attempts learn their outcomes from the next primary (T4). */

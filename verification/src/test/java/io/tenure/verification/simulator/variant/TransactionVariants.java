@@ -165,8 +165,23 @@ final class TransactionVariants {
                 "IntentWaitTest.noticesKeyThatExistedOnlyBetweenRounds")
             .replaceSource(
                 PARTICIPANT,
-                "void onKeyRemoved() { lastRemovalIndex = state.getLastIndex();",
-                "void onKeyRemoved() {"),
+                "void onKeyRemoved(byte[] key) { lastRemovalIndex = state.getLastIndex();",
+                "void onKeyRemoved(byte[] key) {"),
+        new BrokenVariant(
+                "T9: a read with a lease keeps no lock",
+                "ReadLockTest.completesWhileEveryKeyChangesAndOthersAreDeleted")
+            .replaceSource(COORDINATOR, "/* keepsLocks= */ true", "false"),
+        new BrokenVariant(
+                "T9: a locked read compares all removals",
+                "ReadLockTest.ignoresRemovalOfAnotherKeyBesideAbsentOne")
+            .replaceSource(PARTICIPANT, "() -> kept.lastRemovalIndex", "() -> lastRemovalIndex"),
+        new BrokenVariant(
+                "T9: read locks replace the comparison",
+                "ReadLockTest.delaysNoEndOfLeaseAndNoticesIt")
+            .replaceSource(
+                READ,
+                "hasChanged(firstResults[partIndex], written)",
+                "lockOwner == null && hasChanged(firstResults[partIndex], written)"),
         new BrokenVariant(
                 "T10: a commit names another transaction",
                 "CrossPartitionCommitTest.namesTransactionInChangesOfAllPartitions")
