@@ -44,10 +44,12 @@ record RunPlan(
     boolean freezesServers = !freezesClients || cluster.nodeSettings.readLease.isZero();
     Set<Activity> activities = EnumSet.allOf(Activity.class);
     // An activity with draws of its own leaves the other choices of a seed as they were.
-    RandomChoices transactionChoices = new RandomChoices(new SplittableRandom(seed + 7).split());
+    RandomChoices laterChoices = new RandomChoices(new SplittableRandom(seed + 7).split());
     activities.removeIf(
         activity ->
-            (activity == Activity.CROSS_PARTITION_TRANSACTIONS ? transactionChoices : choices)
+            (activity.compareTo(Activity.CROSS_PARTITION_TRANSACTIONS) >= 0
+                    ? laterChoices
+                    : choices)
                 .drawBoolean(0.65));
     WorkloadSpec workload =
         new WorkloadSpec(

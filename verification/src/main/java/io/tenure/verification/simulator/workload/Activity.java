@@ -25,5 +25,7 @@ public enum Activity {
   /** Shared locks, permits and lock sets. */
   SHARED_LOCKS,
   /** Transactions and reads across partitions. */
-  CROSS_PARTITION_TRANSACTIONS
+  CROSS_PARTITION_TRANSACTIONS,
+  /** Lock groups that gain and lose members. */
+  LOCK_GROUPS
 }

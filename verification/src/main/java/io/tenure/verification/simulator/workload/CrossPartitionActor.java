@@ -5,6 +5,7 @@ import io.tenure.client.KeyValue;
 import io.tenure.client.Lock;
 import io.tenure.client.LockOptions;
 import io.tenure.client.PutOptions;
+import io.tenure.client.TenureClient;
 import io.tenure.client.Transaction;
 import io.tenure.protocol.Limits;
 import io.tenure.verification.simulator.SimulatedClient;
@@ -41,10 +42,10 @@ final class CrossPartitionActor extends Actor {
   CrossPartitionActor(WorkloadContext context, SimulatedClient host) {
     super(context, host);
     serialOrder = context.serialOrder;
-    accounts = listKeys(TransactionsAreSerializable.ACCOUNT_PREFIX, 2);
-    registers = listKeys(REGISTER_PREFIX, Math.min(2, context.spec.keyCount()));
-    transientKeys = listKeys(TRANSIENT_PREFIX, 1);
-    fencedKeys = listKeys(TransactionsAreSerializable.FENCED_PREFIX, 1);
+    accounts = listKeys(context, client, TransactionsAreSerializable.ACCOUNT_PREFIX, 2);
+    registers = listKeys(context, client, REGISTER_PREFIX, Math.min(2, context.spec.keyCount()));
+    transientKeys = listKeys(context, client, TRANSIENT_PREFIX, 1);
+    fencedKeys = listKeys(context, client, TransactionsAreSerializable.FENCED_PREFIX, 1);
   }
 
   /** Steps that follow each other closely meet the intents of their predecessors. */
@@ -69,7 +70,16 @@ final class CrossPartitionActor extends Actor {
     };
   }
 
-  private List<String> listKeys(String prefix, int countPerPartition) {
+  /** Returns the accounts, and keys that are often absent. */
+  static List<String> listContendedKeys(WorkloadContext context, TenureClient client) {
+    return Stream.concat(
+            listKeys(context, client, TransactionsAreSerializable.ACCOUNT_PREFIX, 2).stream(),
+            listKeys(context, client, TRANSIENT_PREFIX, 1).stream())
+        .toList();
+  }
+
+  private static List<String> listKeys(
+      WorkloadContext context, TenureClient client, String prefix, int countPerPartition) {
     return IntStream.range(0, Math.min(MAX_PARTITION_COUNT, client.getPartitionCount()))
         .boxed()
         .flatMap(

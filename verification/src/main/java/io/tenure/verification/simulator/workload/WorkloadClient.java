@@ -170,6 +170,10 @@ final class WorkloadClient {
       for (int i = 0; i < 3; i++) {
         writers.add(new CrossPartitionActor(context, host));
       }
+      writers.add(new LeasedReadActor(context, host));
+    }
+    if (context.isEnabled(Activity.LOCK_GROUPS)) {
+      writers.add(new LockGroupActor(context, host));
     }
     if (context.isEnabled(Activity.PIPELINES)) {
       writers.add(new PipelineActor(context, host));

@@ -11,6 +11,7 @@ import io.tenure.verification.simulator.invariant.CountersAreExact;
 import io.tenure.verification.simulator.invariant.HoldersAreToldFirst;
 import io.tenure.verification.simulator.invariant.HoldsAreExclusive;
 import io.tenure.verification.simulator.invariant.JobAttemptsAreCounted;
+import io.tenure.verification.simulator.invariant.LockGroupsEndTogether;
 import io.tenure.verification.simulator.invariant.LockSetsAreWhole;
 import io.tenure.verification.simulator.invariant.ReadsAreFresh;
 import io.tenure.verification.simulator.invariant.TransactionsAreSerializable;
@@ -38,6 +39,8 @@ final class WorkloadContext {
   final JobAttemptsAreCounted attempts;
   final CountersAreExact counters;
   final LockSetsAreWhole sets;
+  final LockGroupsEndTogether groups;
+  final KeyNamespace grouped;
   final TransactionsAreSerializable serialOrder;
   final MemoryHistory history = new MemoryHistory(HistoryHeader.COMPLETE);
   final HistoryRecorder recorder;
@@ -81,6 +84,9 @@ final class WorkloadContext {
     attempts = cluster.getMonitor().addObserver(new JobAttemptsAreCounted(cluster));
     counters = cluster.getMonitor().addObserver(new CountersAreExact(cluster));
     sets = new LockSetsAreWhole(cluster, model);
+    groups = cluster.getMonitor().addObserver(new LockGroupsEndTogether(cluster, model));
+    grouped =
+        new KeyNamespace(cluster, choices, "grouped/", 1, isEnabled(Activity.LOCK_GROUPS) ? 8 : 0);
     serialOrder = cluster.getMonitor().addObserver(new TransactionsAreSerializable(cluster));
     shared =
         new KeyNamespace(cluster, choices, "shared/", 1, isEnabled(Activity.SHARED_LOCKS) ? 5 : 0);

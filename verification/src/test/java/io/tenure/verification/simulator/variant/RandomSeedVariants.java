@@ -17,6 +17,11 @@ final class RandomSeedVariants {
             findVariant("A grant counts as one permit, whatever its weight"), "SharesFitCapacity"),
         new Case(findVariant("A failed set keeps its earlier locks"), "LockSetsAreWhole"),
         new Case(
+            createVariant("A group survives the loss of a member")
+                .replaceSource(
+                    "client.internal.hold.LocalHold", "group.reportLoss(deadlineNanos());", ""),
+            "LockGroupsEndTogether"),
+        new Case(
             createVariant("A delete misses an uncommitted put")
                 .replaceSource(
                     "core.state.serving.WriteEvaluator",
