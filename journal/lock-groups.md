@@ -24,6 +24,9 @@ The second option would write one renewal for each partition, where this one wri
 
 ## Checks
 
-`LockGroupTest` runs in the simulator, with two broken variants, and the conformance suite runs four tests in each language on real processes. The random workloads have no groups: each member is an ordinary hold, which their invariants and `tenure check` cover.
+`LockGroupTest` runs in the simulator, with two broken variants, and the conformance suite runs four tests in each language on real processes. The random workloads first had no groups, because each member is an ordinary hold. That left the group's own deadline and callback untested under faults, so they now have `LockGroupActor` and `LockGroupsEndTogether`.
+It found no violation in its first 40 seeds, which had 2,162 members and 188 lost groups.
+
+A command cannot keep a group between invocations, so the command line has HTTP's form: `lease renew` with several ids. A `lock run` that later commands join was rejected, because it needs a channel between them and a second way to end a command.
 
 On real processes, a Java group of 500 locks in 16 partitions kept them all through `kill -9` of one node and a pause of 3 s of another. Revoking one lease ran its callback once. It also worked against nodes of 0.2.0, with single renewals.

@@ -6,10 +6,18 @@ import io.tenure.cli.common.ExitCodes;
 import io.tenure.cli.common.JsonLines;
 import io.tenure.client.Lease;
 import io.tenure.client.LeaseInfo;
+import io.tenure.client.LeaseNotFoundException;
 import io.tenure.client.LeaseOptions;
 import io.tenure.client.TenureClient;
+import io.tenure.client.TenureException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -58,15 +66,38 @@ public final class LeaseCommand {
     }
   }
 
-  @Command(name = "renew", description = "Restart a lease's period.")
+  @Command(
+      name = "renew",
+      description = {
+        "Restart the periods of leases of any partitions, in one round.",
+        "Exits with 1 if any has ended or is revoked. The others are still renewed."
+      })
   static final class Renew extends ClientCommand {
-    @Parameters(paramLabel = "ID")
-    long leaseId;
+    @Parameters(arity = "1..*", paramLabel = "ID")
+    List<Long> leaseIds;
 
     @Override
     int runCommand(TenureClient client) throws IOException {
-      client.renewLease(leaseId);
-      printResult("renewed", describeLease(leaseId).put("renewed", true));
+      // The locks of a set share a lease, so a list of their ids has repetitions.
+      Map<Long, CompletableFuture<Void>> renewals = new LinkedHashMap<>();
+      leaseIds.forEach(leaseId -> renewals.computeIfAbsent(leaseId, client::renewLeaseAsync));
+      List<RuntimeException> failures = new ArrayList<>();
+      for (Map.Entry<Long, CompletableFuture<Void>> renewal : renewals.entrySet()) {
+        try {
+          renewal.getValue().join();
+          printResult("renewed", describeLease(renewal.getKey()).put("renewed", true));
+        } catch (CompletionException exception) {
+          failures.add(
+              exception.getCause() instanceof TenureException failure ? failure : exception);
+        }
+      }
+      if (!failures.isEmpty()) {
+        // An ended lease is definite, so it takes precedence over an outage of another partition.
+        throw failures.stream()
+            .filter(LeaseNotFoundException.class::isInstance)
+            .findFirst()
+            .orElse(failures.getFirst());
+      }
       return ExitCodes.SUCCESS;
     }
   }

@@ -229,6 +229,21 @@ class DataCommandsTest {
   }
 
   @Test
+  void renewsTheLeasesOfSeveralLocksDespiteAnEndedOne() throws Exception {
+    String first = runJson("lock acquire {group-1} --ttl 2m").get("lease").asText();
+    String second = runJson("lock acquire {group-2} --ttl 2m").get("lease").asText();
+    String renewal = "lease renew --json %s %s %s".formatted(first, second, first);
+    String format = "{\"lease\":\"%s\",\"renewed\":true}";
+    assertThat(commands.runCommand(0, renewal).lines())
+        .containsExactly(format.formatted(first), format.formatted(second));
+
+    commands.runCommand(0, "lease revoke " + first);
+    assertThat(commands.runCommand(1, renewal))
+        .contains(format.formatted(second))
+        .doesNotContain(format.formatted(first));
+  }
+
+  @Test
   void runsACommandWithItsTokenAndThenReleasesTheLock() throws Exception {
     Process run =
         commands.startCommand(
