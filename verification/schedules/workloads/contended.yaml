@@ -26,6 +26,8 @@ jobs:
   contended_locks: 5
   abandon_fraction: 0.1
 
+dispatchers: 4
+
 readers:
   - count: 2
     crash_interval: 2500ms

@@ -5,6 +5,7 @@ import io.tenure.bench.driver.ChangeStream;
 import io.tenure.bench.driver.Driver;
 import io.tenure.bench.driver.StoreClient;
 import io.tenure.bench.load.ClientPool;
+import io.tenure.bench.load.DispatchLoad;
 import io.tenure.bench.load.FeedLoad;
 import io.tenure.bench.load.JobLoad;
 import io.tenure.bench.load.KeyLoad;
@@ -297,6 +298,7 @@ public final class Benchmark {
               context, spec, Objects.requireNonNull(keyspaces.get(spec.name)), random));
     }
     writers.addAll(new JobLoad(context, lockCalls, jobKeys).startThreads(random));
+    writers.addAll(DispatchLoad.startThreads(context, random));
     return writers;
   }
 

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
+import java.util.random.RandomGenerator;
 
 /**
  * A thread-safe client instance. Calls do not block, and report a failure as a {@link Reply}, not
@@ -41,6 +42,16 @@ public interface StoreClient extends AutoCloseable {
   default CompletableFuture<Reply> watchKey(String key, LongConsumer listener) {
     return CompletableFuture.completedFuture(
         Reply.ofFailure(Reply.Status.REFUSED, "this driver has no watches"));
+  }
+
+  /**
+   * Runs a {@link DispatchCycle} on names with {@code prefix}. It uses {@code random} until it
+   * ends.
+   */
+  default CompletableFuture<Reply> dispatchJob(
+      String prefix, long writeId, RandomGenerator random) {
+    return CompletableFuture.completedFuture(
+        Reply.ofFailure(Reply.Status.PERMANENT, "this driver has no dispatchers"));
   }
 
   /** Returns the store's way to write several keys in one request, if it has one. */

@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Adapts one {@link TenureClient}, and records its calls if there is a recorder. */
@@ -143,6 +144,12 @@ final class TenureStoreClient implements StoreClient, BatchWriter {
                     pollWatch(watch, listener);
                   }
                 });
+  }
+
+  @Override
+  public CompletableFuture<Reply> dispatchJob(String prefix, long writeId, RandomGenerator random) {
+    return convertCall(
+        new DispatchCycle(client, recording, prefix, random).start(writeId), _ -> EMPTY_REPLY);
   }
 
   @Override

@@ -27,7 +27,9 @@ public enum Metric {
    * From a put's acknowledgement to its delivery to the key's only watcher; 0 if that comes first.
    */
   WATCH_LAG(Category.DELAY),
-  SHARED_WATCH_LAG(Category.DELAY);
+  SHARED_WATCH_LAG(Category.DELAY),
+  /** A dispatcher's whole job, including the time behind the holders of its locks. */
+  DISPATCH(Category.QUEUED_OPERATION);
 
   private enum Category {
     OPERATION,

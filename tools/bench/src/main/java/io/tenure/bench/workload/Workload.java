@@ -31,6 +31,10 @@ public final class Workload {
   public List<KeyspaceSpec> keyspaces = List.of();
   public LeaseSpec leases = new LeaseSpec();
   public JobSpec jobs = new JobSpec();
+
+  /** Threads that each take a lock set and run transactions across partitions, in a loop. */
+  public int dispatchers;
+
   public List<ReaderSpec> readers = List.of();
   public List<WatcherSpec> watchers = List.of();
   public List<PhaseSpec> phases = List.of();
@@ -95,6 +99,7 @@ public final class Workload {
     RangeChecks.checkNumber("leases.workers * scale", leases.workers * scale, 0, 1e6);
     RangeChecks.checkLeasePeriod("leases.period", leases.period);
     jobs.validate(keyspaceNames, scale);
+    RangeChecks.checkNumber("dispatchers", dispatchers, 0, 1_000);
     for (int i = 0; i < readers.size(); i++) {
       readers.get(i).validate("readers[%d].".formatted(i));
     }
@@ -106,7 +111,11 @@ public final class Workload {
       RangeChecks.checkNumber(
           "phases[%d].rate_factor".formatted(i), phases.get(i).rateFactor, 0, 1000);
     }
-    if (keyspaces.isEmpty() && watchers.isEmpty() && leases.workers == 0 && !jobs.isActive()) {
+    if (keyspaces.isEmpty()
+        && watchers.isEmpty()
+        && leases.workers == 0
+        && dispatchers == 0
+        && !jobs.isActive()) {
       throw new IllegalArgumentException(
           "the workload has no operations; define keyspaces, leases or jobs");
     }
