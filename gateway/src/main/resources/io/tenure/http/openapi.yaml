@@ -596,7 +596,7 @@ paths:
               schema:
                 type: object
                 required: [health, safe_to_restart, nodes, manager_details, gateways, problems, warnings, commit_delays, failovers, served_by, retention, partition_details]
-                properties: {health: {enum: [healthy, degraded, unavailable]}}
+                properties: {health: {type: string, enum: [healthy, degraded, unavailable]}}
         default: {$ref: '#/components/responses/Error'}
   /v1/status/locks:
     get:
@@ -687,8 +687,8 @@ components:
     ReleaseSecret:
       name: Tenure-Release-Secret
       in: header
-      description: A lease and its locks end at once only by a request with the lease's secret. Any other release revokes the lease. Without this header, a new lease gets the response's release_secret. With none, its tokens release it.
-      schema: {oneOf: [{type: string, minLength: 16, maxLength: 256}, {const: none}]}
+      description: A lease and its locks end at once only by a request with the lease's secret. Any other release revokes the lease. Without this header, a new lease gets the response's release_secret. It has 16 to 256 characters, or is none, with which its tokens release it.
+      schema: {type: string, minLength: 4, maxLength: 256}
     Prefix: {name: prefix, in: query, schema: {type: string}}
     StartAfter: {name: start_after, in: query, description: The previous page's next_start_after., schema: {type: string}}
     Limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
@@ -709,15 +709,16 @@ components:
       content: {application/json: {schema: {type: object, additionalProperties: false}}}
     Release:
       description: The hold has ended, unless it is only revoked.
-      content: {application/json: {schema: {type: object, additionalProperties: false, properties: {revoked: {$ref: '#/components/schemas/Revoked'}}}}}
+      content: {application/json: {schema: {title: Release, type: object, additionalProperties: false, properties: {revoked: {$ref: '#/components/schemas/Revoked'}}}}}
     Probe:
       description: The check passed.
-      content: {application/json: {schema: {type: object, required: [status], properties: {status: {const: ok}}}}}
+      content: {application/json: {schema: {title: Probe, type: object, required: [status], properties: {status: {type: string, enum: [ok]}}}}}
     LeaseDeadline:
       description: The lease's period has started.
       content:
         application/json:
           schema:
+            title: LeaseDeadline
             type: object
             additionalProperties: false
             required: [lease, valid_for_ms]
@@ -751,6 +752,7 @@ components:
       minItems: 1
       maxItems: 128
       items:
+        title: SetMember
         type: object
         additionalProperties: false
         required: [lock]
@@ -762,7 +764,7 @@ components:
     LeasePeriod: {type: integer, minimum: 1000, maximum: 3600000, description: The default is 10000.}
     ValidFor: {type: integer, minimum: 0, description: 'How long the caller may rely on the hold, from before its first attempt. It is 12% less than the time waited and left.'}
     GeneratedSecret: {type: string, description: 'The release secret of a new lease whose request had no Tenure-Release-Secret.'}
-    Revoked: {const: true, description: 'A release lacked the secret, so the lease ends at its deadline.'}
+    Revoked: {type: boolean, description: 'Present and true if a release lacked the secret, so that the lease ends at its deadline.'}
     CounterBound: {type: integer, format: int64, description: 'An inclusive bound on the new value, beyond which the request gets condition_failed.'}
     JobDelay: {type: integer, format: int64, minimum: 0, description: 'For how many ms no claim gets the key, unless it is written again.'}
     FeedStart: {type: string, description: 'earliest, latest, snapshot, or an ISO 8601 time with its offset.', default: latest}
@@ -846,73 +848,91 @@ components:
       type: object
       additionalProperties: false
       properties:
-        conditions:
-          type: array
-          items:
-            oneOf:
-              - type: object
-                additionalProperties: false
-                required: [key, version]
-                properties: {key: {type: string}, version: {type: integer, format: int64}}
-              - type: object
-                additionalProperties: false
-                required: [key]
-                oneOf: [{required: [value]}, {required: [value_base64]}]
-                properties: {key: {type: string}, value: {type: string}, value_base64: {type: string, contentEncoding: base64}}
-              - type: object
-                additionalProperties: false
-                required: [lock, token]
-                properties: {lock: {type: string}, token: {type: integer, format: int64}}
-        operations:
-          type: array
-          items:
-            oneOf:
-              - type: object
-                additionalProperties: false
-                required: [put]
-                oneOf: [{required: [value]}, {required: [value_base64]}]
-                properties:
-                  put: {type: string}
-                  value: {type: string}
-                  value_base64: {type: string, contentEncoding: base64}
-                  ttl_ms: {type: integer, format: int64, minimum: 1}
-                  delay_ms: {$ref: '#/components/schemas/JobDelay'}
-                  lease: {$ref: '#/components/schemas/LeaseId'}
-              - type: object
-                additionalProperties: false
-                required: [delete]
-                properties: {delete: {type: string}}
-              - type: object
-                additionalProperties: false
-                required: [release, token]
-                properties: {release: {type: string}, token: {type: integer, format: int64}}
-              - type: object
-                additionalProperties: false
-                required: [increment]
-                properties:
-                  increment: {type: string}
-                  delta: {type: integer, format: int64, default: 1}
-                  min: {$ref: '#/components/schemas/CounterBound'}
-                  max: {$ref: '#/components/schemas/CounterBound'}
-              - type: object
-                additionalProperties: false
-                required: [get]
-                properties: {get: {type: string}}
-              - type: object
-                additionalProperties: false
-                required: [delay, delay_ms]
-                properties: {delay: {type: string}, delay_ms: {$ref: '#/components/schemas/JobDelay'}}
-              - type: object
-                additionalProperties: false
-                required: [acquire]
-                properties:
-                  acquire: {type: string}
-                  ttl_ms: {$ref: '#/components/schemas/LeasePeriod'}
-                  lease: {$ref: '#/components/schemas/LeaseId'}
-                  holder: {type: string, maxLength: 256}
-                  shared: {$ref: '#/components/schemas/Shared'}
-                  permits: {$ref: '#/components/schemas/Permits'}
-                  weight: {$ref: '#/components/schemas/Weight'}
+        conditions: {type: array, items: {$ref: '#/components/schemas/TransactionCondition'}}
+        operations: {type: array, items: {$ref: '#/components/schemas/TransactionOperation'}}
+    TransactionCondition:
+      oneOf:
+        - $ref: '#/components/schemas/VersionCondition'
+        - $ref: '#/components/schemas/ValueCondition'
+        - $ref: '#/components/schemas/FenceCondition'
+    TransactionOperation:
+      oneOf:
+        - $ref: '#/components/schemas/PutOperation'
+        - $ref: '#/components/schemas/DeleteOperation'
+        - $ref: '#/components/schemas/ReleaseOperation'
+        - $ref: '#/components/schemas/IncrementOperation'
+        - $ref: '#/components/schemas/GetOperation'
+        - $ref: '#/components/schemas/DelayOperation'
+        - $ref: '#/components/schemas/AcquireOperation'
+    VersionCondition:
+      type: object
+      additionalProperties: false
+      required: [key, version]
+      properties: {key: {type: string}, version: {type: integer, format: int64}}
+    ValueCondition:
+      type: object
+      additionalProperties: false
+      required: [key]
+      description: Needs either value or value_base64.
+      properties: {key: {type: string}, value: {type: string}, value_base64: {type: string, contentEncoding: base64}}
+    FenceCondition:
+      type: object
+      additionalProperties: false
+      required: [lock, token]
+      properties: {lock: {type: string}, token: {type: integer, format: int64}}
+    PutOperation:
+      type: object
+      additionalProperties: false
+      required: [put]
+      description: Needs either value or value_base64.
+      properties:
+        put: {type: string}
+        value: {type: string}
+        value_base64: {type: string, contentEncoding: base64}
+        ttl_ms: {type: integer, format: int64, minimum: 1}
+        delay_ms: {$ref: '#/components/schemas/JobDelay'}
+        lease: {$ref: '#/components/schemas/LeaseId'}
+    DeleteOperation:
+      type: object
+      additionalProperties: false
+      required: [delete]
+      properties: {delete: {type: string}}
+    ReleaseOperation:
+      type: object
+      additionalProperties: false
+      required: [release, token]
+      properties: {release: {type: string}, token: {type: integer, format: int64}}
+    IncrementOperation:
+      type: object
+      additionalProperties: false
+      required: [increment]
+      properties:
+        increment: {type: string}
+        delta: {type: integer, format: int64, default: 1}
+        min: {$ref: '#/components/schemas/CounterBound'}
+        max: {$ref: '#/components/schemas/CounterBound'}
+    GetOperation:
+      type: object
+      additionalProperties: false
+      required: [get]
+      properties: {get: {type: string}}
+    DelayOperation:
+      type: object
+      additionalProperties: false
+      required: [delay, delay_ms]
+      properties: {delay: {type: string}, delay_ms: {$ref: '#/components/schemas/JobDelay'}}
+    AcquireOperation:
+      type: object
+      additionalProperties: false
+      required: [acquire]
+      properties:
+        acquire: {type: string}
+        ttl_ms: {$ref: '#/components/schemas/LeasePeriod'}
+        lease: {$ref: '#/components/schemas/LeaseId'}
+        holder: {type: string, maxLength: 256}
+        shared: {$ref: '#/components/schemas/Shared'}
+        permits: {$ref: '#/components/schemas/Permits'}
+        weight: {$ref: '#/components/schemas/Weight'}
     Grant:
       type: object
       additionalProperties: false
