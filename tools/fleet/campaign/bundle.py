@@ -25,6 +25,10 @@ class Bundle:
         return self.directory / "tenure/bin/tenure"
 
     @property
+    def previous_launcher(self) -> Path:
+        return self.directory / "previous/bin/tenure"
+
+    @property
     def security_directory(self) -> Path:
         return self.directory / "security"
 
@@ -49,14 +53,20 @@ class Bundle:
         file.write_text(json.dumps(cluster | ({"settings": inventory.settings} if inventory.settings else {}), indent=1))
 
 
-def prepare_bundle(inventory_file: Path, directory: Path) -> None:
+def build_distribution(checkout: Path, directory: Path) -> None:
+    subprocess.run(["mvn", "--batch-mode", "--quiet", "package", "-Pdistribution", "-pl", "cli", "-am", "-Dquick", "-Dmaven.test.skip"], cwd=checkout, check=True)
+    directory.mkdir(parents=True)
+    archive = max((checkout / "cli/target").glob("tenure-*.tar.gz"), key=lambda file: file.stat().st_mtime)
+    subprocess.run(["tar", "-xzf", archive, "-C", directory, "--strip-components=1"], check=True)
+
+
+def prepare_bundle(inventory_file: Path, directory: Path, previous_checkout: Path | None) -> None:
     """Builds this checkout into `directory`. Existing credentials are kept, so that the new build can open the same cluster."""
     bundle = Bundle(directory, Inventory.load(inventory_file))
-    subprocess.run(["mvn", "--batch-mode", "--quiet", "package", "-Pdistribution", "-pl", "cli", "-am", "-Dquick", "-Dmaven.test.skip"], cwd=CHECKOUT, check=True)
-    shutil.rmtree(directory / "tenure", ignore_errors=True)
-    (directory / "tenure").mkdir(parents=True)
-    archive = max((CHECKOUT / "cli/target").glob("tenure-*.tar.gz"), key=lambda file: file.stat().st_mtime)
-    subprocess.run(["tar", "-xzf", archive, "-C", directory / "tenure", "--strip-components=1"], check=True)
+    for name, checkout in (("tenure", CHECKOUT), ("previous", previous_checkout)):
+        shutil.rmtree(directory / name, ignore_errors=True)
+        if checkout:
+            build_distribution(checkout, directory / name)
     shutil.copytree(TOOL_DIRECTORY, directory, dirs_exist_ok=True, ignore=shutil.ignore_patterns("__pycache__", "*.c", "*.toml"))
     shutil.copyfile(inventory_file, directory / "inventory.toml")
     subprocess.run(["gcc", "-O2", "-o", directory / "floor", TOOL_DIRECTORY / "floor.c", "-lm", "-lpthread"], check=True)

@@ -40,6 +40,7 @@ class Machine:
         self.cluster_file = self.directory / "cluster.yaml"
         self.sync_delay_file = self.directory / "delay-syncs"
         self.start_seconds_file = self.directory / "start-seconds.txt"
+        self.upgraded_marker = self.directory / "upgraded"
         self.is_collector = address == self.inventory.get_collector()
         self.tls_context = ssl.create_default_context(cafile=bundle.security_directory / "ca.pem")
         self.tls_context.load_cert_chain(bundle.security_directory / "admin.pem")
@@ -68,6 +69,9 @@ class Machine:
         if delete_data:
             shutil.rmtree(self.directory)
 
+    def get_server_launcher(self) -> Path:
+        return self.bundle.previous_launcher if self.bundle.previous_launcher.exists() and not self.upgraded_marker.exists() else self.bundle.launcher
+
     def start_host(self) -> None:
         # Only the machine of the slow-disk fault pays for the library that delays its syncs.
         is_slowed = self.address == self.inventory.servers[-1]
@@ -81,13 +85,13 @@ class Machine:
     def start_process(self, name: str, environment: Mapping[str, str], *arguments: str) -> None:
         if self.find_process_id(name) is None:
             with open(self.directory / f"{name}.log", "a") as log:
-                process = subprocess.Popen([self.bundle.launcher, *arguments], stdin=subprocess.DEVNULL, stdout=log, stderr=log, env={**os.environ, **environment}, start_new_session=True)
+                process = subprocess.Popen([self.get_server_launcher(), *arguments], stdin=subprocess.DEVNULL, stdout=log, stderr=log, env={**os.environ, **environment}, start_new_session=True)
             (self.directory / f"{name}.pid").write_text(str(process.pid))
 
     def initialize_cluster(self) -> None:
         marker = self.directory / "initialized"
         if not marker.exists():
-            wait_until("the cluster is created", lambda: subprocess.run([self.bundle.launcher, "init", f"--cluster-file={self.cluster_file}", *self.bundle.list_admin_options()]).returncode == 0)
+            wait_until("the cluster is created", lambda: subprocess.run([self.get_server_launcher(), "init", f"--cluster-file={self.cluster_file}", *self.bundle.list_admin_options()]).returncode == 0)
             marker.touch()
 
     def run_admin_command(self, *arguments: str) -> str:
@@ -132,6 +136,11 @@ class Machine:
         self.send_signal("host", signal.SIGTERM)
         wait_until("the processes have ended", lambda: not self.list_process_ids())
         self.start_host()
+
+    def restart_gateway(self) -> None:
+        self.send_signal("gateway", signal.SIGTERM)
+        wait_until("the gateway has ended", lambda: not self.list_process_ids())
+        self.start_gateway()
 
     def set_packets_dropped(self, addresses: list[str], dropped: bool) -> None:
         """Routes `addresses` to the loopback device, which discards their packets without an error."""

@@ -158,6 +158,29 @@ def restart_zone(zone: int) -> Callable[[Machine, float], None]:
     return restart_host
 
 
+def upgrade_zone(zone: int) -> Callable[[Machine, float], None]:
+    def upgrade_host(machine: Machine, start_time: float) -> None:
+        if machine.address in machine.inventory.list_hosts() and machine.inventory.get_zone(machine.address) == zone:
+            machine.upgraded_marker.touch()
+            restart_zone(zone)(machine, start_time)
+
+    return upgrade_host
+
+
+def upgrade_gateway(machine: Machine, start_time: float) -> None:
+    """Restarts a third of the gateways every 10 s."""
+    if machine.address in machine.inventory.workers:
+        machine.upgraded_marker.touch()
+        sleep_until(start_time + machine.inventory.workers.index(machine.address) % 3 * 10)
+        machine.restart_gateway()
+
+
+def finalize_upgrade(machine: Machine, start_time: float) -> None:
+    if machine.is_collector:
+        sleep_until(start_time)
+        print(machine.run_admin_command("upgrade", "finalize"), flush=True)
+
+
 def stop_all_servers(machine: Machine, start_time: float) -> None:
     if machine.find_process_id("host"):
         stop_silently(machine, start_time, 10)
@@ -183,6 +206,11 @@ SCENARIOS = {scenario.name: scenario for scenario in (
     Scenario("rebuild", 20, (Fault("the hottest partition's machine is destroyed", 260, destroy_hottest_machine),)),
     Scenario("growth", 20, (Fault("the spare machines join", 300, start_spares),)),
     Scenario("restart", 20, tuple(Fault(f"zone {zone} restarts", 60, restart_zone(zone)) for zone in range(ZONE_COUNT))),
+    Scenario("upgrade", 30, (
+        *(Fault(f"zone {zone} is upgraded", 75, upgrade_zone(zone)) for zone in range(ZONE_COUNT)),
+        Fault("the gateways are upgraded", 40, upgrade_gateway),
+        Fault("the upgrade is finalized", 30, finalize_upgrade),
+    )),
     Scenario("power", 20, (Fault("every server is off for 10 s", 100, stop_all_servers),)),
     Scenario("power-cycle", 20, (Fault("the operator cuts the servers' power", 100, lambda _machine, _start_time: None),), includes_hosts=False),
 )}
