@@ -1,6 +1,7 @@
 package io.tenure.http;
 
 import io.tenure.gateway.GatewayProcess;
+import io.tenure.http.api.BatchApi;
 import io.tenure.http.api.ConsumerApi;
 import io.tenure.http.api.FeedApi;
 import io.tenure.http.api.GatewayClients;
@@ -76,7 +77,12 @@ public final class HttpService {
             process::listNodeAddresses, process.findSecurity(), /* insideNode= */ false);
     GatewayMonitor monitor = new GatewayMonitor(process);
     return new HttpServer(
-            Stream.concat(listApiRoutes(clients).stream(), monitor.listRoutes().stream()).toList(),
+            Stream.of(
+                    listApiRoutes(clients),
+                    new ConsumerMonitor(clients).listRoutes(),
+                    monitor.listRoutes())
+                .flatMap(List::stream)
+                .toList(),
             process.findSecurity(),
             listHosts(http, mainAddress),
             () -> NODE_HEADER_BYTES + HEADER_BYTES_PER_PARTITION * process.getPartitionCount(),
@@ -120,6 +126,7 @@ public final class HttpService {
   private static List<Route> listApiRoutes(GatewayClients clients) {
     return Stream.of(
             new KeyApi(clients).listRoutes(),
+            new BatchApi(clients).listRoutes(),
             new LockApi(clients).listRoutes(),
             new LockSetApi(clients).listRoutes(),
             new LeaseApi(clients).listRoutes(),

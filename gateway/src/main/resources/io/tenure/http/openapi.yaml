@@ -94,6 +94,33 @@ paths:
           description: The key is absent now.
           content: {application/json: {schema: {$ref: '#/components/schemas/Write'}}}
         default: {$ref: '#/components/responses/Error'}
+  /v1/batch-gets:
+    post:
+      operationId: getKeys
+      summary: Read keys of any partitions, each at its own instant.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [keys]
+              properties:
+                keys: {type: array, minItems: 1, maxItems: 1000, items: {type: string}}
+      responses:
+        '200':
+          description: The keys that exist among the first read_count, in the order of the request.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [keys, read_count]
+                properties:
+                  keys: {type: array, items: {$ref: '#/components/schemas/Key'}}
+                  read_count: {type: integer, minimum: 1, description: 'Below the number of requested keys if their values exceed 8 MiB. Request the others again.'}
+        default: {$ref: '#/components/responses/Error'}
   /v1/counters/{key}:
     parameters: [{name: key, in: path, required: true, schema: {type: string}}]
     post:
@@ -455,6 +482,7 @@ paths:
     get:
       operationId: listConsumers
       summary: Show the lag of named consumers, as measured up to 10 s ago. Needs admin permission.
+      parameters: [{name: fresh, in: query, description: 'Measure now, as a gateway always does.', schema: {type: boolean, default: false}}]
       responses:
         '200':
           description: The consumers.

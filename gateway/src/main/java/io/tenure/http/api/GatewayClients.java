@@ -50,7 +50,12 @@ public final class GatewayClients {
     return connectEngine().join().client.getServerClient();
   }
 
-  TenureClient getClient(Exchange exchange) {
+  public boolean isInsideNode() {
+    return insideNode;
+  }
+
+  /** Returns the client with the credential of the request's caller. */
+  public TenureClient getClient(Exchange exchange) {
     Engine shared = connectEngine().join();
     return exchange
         .getCaller()

@@ -3,6 +3,7 @@ package io.tenure.http.monitor;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tenure.client.FeedLag;
+import io.tenure.client.TenureClient;
 import io.tenure.client.consumer.Consumers;
 import io.tenure.http.api.GatewayClients;
 import io.tenure.http.server.Exchange;
@@ -25,16 +26,18 @@ public final class ConsumerMonitor {
   private record Summary(String name, int instanceCount, FeedLag lag, Optional<String> warning) {}
 
   private final GatewayClients clients;
-  private final SharedMeasurement<List<Summary>> measurement =
-      new SharedMeasurement<>(this::loadSummaries, MAX_AGE);
+  private final SharedMeasurement<List<Summary>> measurement;
 
   public ConsumerMonitor(GatewayClients clients) {
     this.clients = clients;
+    this.measurement =
+        new SharedMeasurement<>(() -> loadSummaries(clients.getNodeClient()), MAX_AGE);
   }
 
   public List<Route> listRoutes() {
     return List.of(
-        Route.create("GET", "/v1/consumers", this::listConsumers).withAccess(Route.Access.ADMIN));
+        Route.create("GET", "/v1/consumers", this::listConsumers, "fresh")
+            .withAccess(Route.Access.ADMIN));
   }
 
   void addMetrics(MetricList metrics) {
@@ -56,7 +59,12 @@ public final class ConsumerMonitor {
   private void listConsumers(Exchange exchange) {
     ObjectNode json = Json.createObject();
     ArrayNode rows = json.putArray("consumers");
-    for (Summary consumer : measurement.getMeasurement().join()) {
+    // Only a node shares a measurement, between its status page and its metrics.
+    List<Summary> consumers =
+        exchange.getQuery().getBoolean("fresh") || !clients.isInsideNode()
+            ? loadSummaries(clients.getClient(exchange))
+            : measurement.getMeasurement().join();
+    for (Summary consumer : consumers) {
       FeedLag lag = consumer.lag();
       ObjectNode row =
           rows.addObject()
@@ -75,9 +83,9 @@ public final class ConsumerMonitor {
     exchange.sendJson(json);
   }
 
-  private List<Summary> loadSummaries() {
+  private static List<Summary> loadSummaries(TenureClient client) {
     List<Summary> summaries = new ArrayList<>();
-    new Consumers(clients.getNodeClient())
+    new Consumers(client)
         .forEachStatus(
             status ->
                 summaries.add(

@@ -105,9 +105,11 @@ class HttpSecurityTest {
             "/",
             "/metrics",
             "/v1/status",
+            "/v1/consumers?fresh=true",
             "/v1/consumers")) {
       worker.expectError(403, "not_authorized", "GET", path, "");
     }
+    worker.expectError(403, "not_authorized", "POST", "/v1/batch-gets", "{'keys': ['secret']}");
     worker.expectError(
         403,
         "not_authorized",

@@ -1,0 +1,74 @@
+package io.tenure.verification.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+class HttpBatchTest {
+  @RegisterExtension
+  static final HttpCluster CLUSTER = new HttpCluster(16, Map.of(), /* secure= */ false);
+
+  private final ApiClient node = CLUSTER.getNode(0);
+
+  private static List<String> createKeys(String prefix, int keyCount) {
+    return IntStream.range(0, keyCount).mapToObj(index -> prefix + index).toList();
+  }
+
+  private static String encodeKeys(List<String> keys) {
+    return "{'keys': ['%s']}".formatted(String.join("', '", keys));
+  }
+
+  @Test
+  void getsExistingKeysInTheOrderOfTheRequest() throws IOException {
+    for (String key : List.of("small/999", "small/3", "small/200")) {
+      node.expectSuccess("PUT", "/v1/keys/" + key + "?ttl_ms=600000", key);
+    }
+
+    JsonNode response =
+        node.expectSuccess("POST", "/v1/batch-gets", encodeKeys(createKeys("small/", 1000)));
+
+    assertThat(response.get("read_count").asInt()).isEqualTo(1000);
+    assertThat(response.get("keys").findValuesAsText("value"))
+        .containsExactly("small/3", "small/200", "small/999");
+    assertThat(response.get("keys").findValues("time_left_ms")).hasSize(3);
+  }
+
+  @Test
+  void endsAResponseAtItsLimitWhenLargeValuesFollowAbsentKeys() throws IOException {
+    List<String> largeKeys = createKeys("large/", 20);
+    for (String key : largeKeys) {
+      node.expectSuccess("PUT", "/v1/keys/" + key, "x".repeat(1 << 20));
+    }
+    List<String> unreadKeys = new ArrayList<>(createKeys("absent/", 8));
+    unreadKeys.addAll(largeKeys);
+
+    List<String> foundKeys = new ArrayList<>();
+    while (!unreadKeys.isEmpty()) {
+      JsonNode response = node.expectSuccess("POST", "/v1/batch-gets", encodeKeys(unreadKeys));
+      assertThat(response.get("keys")).hasSizeLessThanOrEqualTo(8);
+      foundKeys.addAll(response.get("keys").findValuesAsText("key"));
+      unreadKeys.subList(0, response.get("read_count").asInt()).clear();
+    }
+
+    assertThat(foundKeys).isEqualTo(largeKeys);
+  }
+
+  @Test
+  void refusesInvalidKeyLists() throws IOException {
+    for (String body :
+        List.of(
+            "{'keys': []}",
+            "{'keys': [1]}",
+            encodeKeys(List.of("valid", "")),
+            encodeKeys(createKeys("many/", 1001)))) {
+      node.expectError(400, "invalid_argument", "POST", "/v1/batch-gets", body);
+    }
+  }
+}
