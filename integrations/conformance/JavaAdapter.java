@@ -15,8 +15,12 @@ import io.tenure.client.FeedOptions;
 import io.tenure.client.FeedReader;
 import io.tenure.client.Hold;
 import io.tenure.client.KeyValue;
+import io.tenure.client.LeaderElection;
+import io.tenure.client.Lease;
+import io.tenure.client.LeaseOptions;
 import io.tenure.client.Lock;
 import io.tenure.client.LockGroup;
+import io.tenure.client.LockInfo;
 import io.tenure.client.LockMode;
 import io.tenure.client.LockOptions;
 import io.tenure.client.LockSet;
@@ -26,9 +30,12 @@ import io.tenure.client.TenureClient;
 import io.tenure.client.TenureException;
 import io.tenure.client.TransactionResult;
 import io.tenure.client.WatchOptions;
+import io.tenure.client.consumer.AssignedShard;
 import io.tenure.client.consumer.ConsumerOptions;
+import io.tenure.client.consumer.ConsumerStatus;
 import io.tenure.client.consumer.Consumers;
 import io.tenure.client.consumer.FeedConsumer;
+import io.tenure.client.consumer.ShardListener;
 
 // Runs the conformance suite's commands, one JSON object per line, on the Java client.
 
@@ -41,9 +48,12 @@ Hold hold;
 ClaimedKey claimedJob;
 CountDownLatch lost;
 Supplier<Object> batchReader;
+Lease lease;
+LeaderElection.Observer leaderObserver;
+FeedConsumer shardConsumer;
+final ObjectMapper json = new ObjectMapper();
 
 void main() throws Exception {
-  ObjectMapper json = new ObjectMapper();
   json.getFactory()
       .setStreamReadConstraints(
           StreamReadConstraints.builder().maxStringLength(Integer.MAX_VALUE).build());
@@ -71,6 +81,10 @@ Object runCommand(JsonNode command) throws Exception {
   byte[] value = hex.parseHex(command.path("value").asText());
   long version = command.path("version").asLong(-1);
   boolean fenced = command.path("fenced").asBoolean();
+  PutOptions putOptions =
+      command.path("leased").asBoolean()
+          ? PutOptions.defaults().lease(lease)
+          : PutOptions.defaults();
   Bounds bounds =
       new Bounds(
           command.path("min").asLong(Long.MIN_VALUE), command.path("max").asLong(Long.MAX_VALUE));
@@ -95,8 +109,7 @@ Object runCommand(JsonNode command) throws Exception {
       return client.get(key).map(this::encodeEntry).orElse(null);
     }
     case "put" -> {
-      PutOptions options =
-          version < 0 ? PutOptions.defaults() : PutOptions.defaults().ifVersion(version);
+      PutOptions options = version < 0 ? putOptions : putOptions.ifVersion(version);
       options = command.has("ttl") ? options.ttl(getDuration(command, "ttl", 0)) : options;
       return client.put(key, value, fenced ? options.fencedBy(lock) : options);
     }
@@ -124,6 +137,10 @@ Object runCommand(JsonNode command) throws Exception {
           client.getAllAtomically(
               command.path("keys").valueStream().map(JsonNode::asText).toList()));
     }
+    case "get_all" -> {
+      return encodeEntries(
+          client.getAll(command.path("keys").valueStream().map(JsonNode::asText).toList()));
+    }
     case "swap" -> {
       return encodeEntries(
           client
@@ -138,7 +155,7 @@ Object runCommand(JsonNode command) throws Exception {
     }
     case "put_all_atomically" -> {
       var transaction = client.transaction();
-      command.path("keys").forEach(name -> transaction.put(name.asText(), value));
+      command.path("keys").forEach(name -> transaction.put(name.asText(), value, putOptions));
       return transaction.commitWithResult().version();
     }
     case "transfer" -> {
@@ -224,17 +241,225 @@ Object runCommand(JsonNode command) throws Exception {
     case "consume_feed" -> {
       FeedConsumer consumer =
           new Consumers(client)
-              .openInstance(
-                  command.path("consumer").asText(),
-                  ConsumerOptions.of(createFeedOptions(command)));
+              .openInstance(command.path("consumer").asText(), createConsumerOptions(command));
       batchReader = () -> readBatch(consumer);
     }
     case "read_batch" -> {
       return batchReader.get();
     }
+    case "consume_exactly_once" ->
+        shardConsumer =
+            new Consumers(client)
+                .openInstance(
+                    command.path("consumer").asText(),
+                    createConsumerOptions(command).applicationCursors(createShardListener()));
+    case "read_shard_batch" -> {
+      return readShardBatch();
+    }
+    case "acknowledge" -> shardConsumer.acknowledge();
+    case "grant_lease" -> {
+      lease = client.grantLease(key, LeaseOptions.ttl(getDuration(command, "ttl", 10)));
+      trackHold(lease);
+      return Long.toString(lease.id());
+    }
+    case "select_lease" -> trackHold(lease);
+    case "campaign" -> {
+      LeaderElection.Leadership leadership =
+          new LeaderElection(client, key)
+              .campaign(command.path("holder").asText(), getDuration(command, "ttl", 10));
+      trackLock(leadership.lock());
+      return leadership.term();
+    }
+    case "observe_leader" -> {
+      leaderObserver = new LeaderElection(client, key).observe();
+      return encodeLeader(leaderObserver.getLeader());
+    }
+    case "wait_for_leader_change" -> {
+      leaderObserver.awaitChange(Duration.ofHours(1));
+      return encodeLeader(leaderObserver.getLeader());
+    }
+    default -> {
+      return runManagementCommand(command, key, command.path("consumer").asText());
+    }
+  }
+  return null;
+}
+
+Object runManagementCommand(JsonNode command, String key, String consumer) {
+  Consumers consumers = new Consumers(client);
+  long token = command.path("fencing_token").asLong();
+  long leaseId = command.path("lease").asLong();
+  switch (command.path("operation").asText()) {
+    case "get_leader" -> {
+      return encodeLeader(new LeaderElection(client, key).getLeader());
+    }
+    case "get_lock_info" -> {
+      return client.getLockInfo(key).map(this::encodeLock).orElse(null);
+    }
+    case "list_locks" -> {
+      return client.listLocks(key).stream().map(this::encodeLock).toList();
+    }
+    case "check_token" -> {
+      return client.checkToken(key, token);
+    }
+    case "revoke_lock" -> client.releaseLock(key, token);
+    case "get_lease_info" -> {
+      return client
+          .getLeaseInfo(leaseId)
+          .map(
+              info ->
+                  Map.of(
+                      "id",
+                      Long.toString(info.id()),
+                      "ttl",
+                      info.ttl().toMillis() / 1e3,
+                      "time_left",
+                      info.timeLeft().toMillis() / 1e3,
+                      "revoked",
+                      info.revoked(),
+                      "keys",
+                      info.keys(),
+                      "locks",
+                      info.locks()))
+          .orElse(null);
+    }
+    case "renew_lease" -> client.renewLease(leaseId);
+    case "revoke_lease" -> client.revokeLease(leaseId);
+    case "list_consumers" -> {
+      return consumers.listStatuses().stream()
+          .collect(
+              Collectors.toMap(
+                  ConsumerStatus::name,
+                  status ->
+                      List.of(
+                          status.instances().size(),
+                          status.lag().recordCount(),
+                          status.lag().retention().toMillis() / 1e3)));
+    }
+    case "get_consumer_info" -> {
+      return consumers
+          .findStatus(consumer)
+          .map(
+              status ->
+                  Map.of(
+                      "snapshot_complete",
+                      status.lag().snapshotPartitionCount() == 0,
+                      "shards",
+                      consumers.listShards(consumer).stream()
+                          .map(
+                              shard ->
+                                  List.of(
+                                      shard.index(),
+                                      shard.owner().orElse(""),
+                                      shard.lag().recordCount()))
+                          .toList()))
+          .orElse(null);
+    }
+    case "reset_consumer" -> consumers.resetConsumer(consumer, parseStart(command));
+    case "skip_change" -> consumers.skipChange(consumer, command.path("change_id").asText());
+    case "delete_consumer" -> {
+      return consumers.deleteConsumer(consumer);
+    }
     default -> throw new AssertionError("unknown operation in " + command);
   }
   return null;
+}
+
+Object encodeLeader(Optional<LeaderElection.Leader> leader) {
+  return leader.map(present -> List.of(present.candidate(), present.term())).orElse(null);
+}
+
+Object encodeLock(LockInfo info) {
+  return Map.of(
+      "name",
+      info.name(),
+      "grants",
+      info.grants().stream()
+          .map(
+              grant ->
+                  List.of(
+                      grant.fencingToken(),
+                      Long.toString(grant.leaseId()),
+                      grant.holder(),
+                      grant.principal(),
+                      grant.mode().isExclusive() ? 0 : grant.mode().weight()))
+          .toList(),
+      "time_left",
+      info.grants().getFirst().timeLeft().toMillis() / 1e3,
+      "waiter_count",
+      info.waiterCount(),
+      "waiters",
+      info.waiters().stream().map(LockInfo.Waiter::holder).toList());
+}
+
+Object encodeChanges(List<Change> changes) {
+  return changes.stream()
+      .map(
+          change ->
+              Map.of(
+                  "id",
+                  change.id(),
+                  "partition",
+                  change.partition(),
+                  "kind",
+                  change.kind().name().toLowerCase(Locale.ROOT),
+                  "key",
+                  change.key(),
+                  "snapshot",
+                  change.isSnapshot(),
+                  "value",
+                  hex.formatHex(change.value())))
+      .toList();
+}
+
+ShardListener createShardListener() {
+  return new ShardListener() {
+    @Override
+    public Optional<FeedCursor> onAssigned(AssignedShard shard) {
+      return sendCallback("assigned", shard).map(FeedCursor::parse);
+    }
+
+    @Override
+    public void onRevoked(AssignedShard shard) {
+      sendCallback("revoked", shard);
+    }
+  };
+}
+
+Optional<String> sendCallback(String name, AssignedShard shard) {
+  try {
+    IO.println(
+        json.writeValueAsString(
+            Map.of("callback", name, "shard", shard.index(), "token", shard.fencingToken())));
+    return Optional.ofNullable(json.readTree(IO.readln()).path("cursor").textValue());
+  } catch (IOException failure) {
+    throw new UncheckedIOException(failure);
+  }
+}
+
+Object readShardBatch() {
+  if (shardConsumer.isFinished()) {
+    shardConsumer.close();
+    return null;
+  }
+  return Map.of(
+      "changes",
+      encodeChanges(shardConsumer.poll(Duration.ofSeconds(1))),
+      "cursors",
+      shardConsumer.getCursorsToStore().entrySet().stream()
+          .map(
+              entry ->
+                  List.of(
+                      entry.getKey().index(),
+                      entry.getKey().fencingToken(),
+                      entry.getValue().toString()))
+          .toList());
+}
+
+ConsumerOptions createConsumerOptions(JsonNode command) {
+  return ConsumerOptions.of(createFeedOptions(command))
+      .label(command.path("label").asText("java"))
+      .maxBatchChanges(command.path("max_batch_changes").asInt(500));
 }
 
 Duration getDuration(JsonNode command, String name, double defaultSeconds) {
@@ -267,7 +492,11 @@ void trackHold(Hold newHold) {
 
 LockOptions createLockOptions(JsonNode command) {
   LockOptions.Builder options =
-      LockOptions.ttl(getDuration(command, "ttl", 10)).waitUpTo(getDuration(command, "wait", 0));
+      (command.path("leased").asBoolean()
+              ? LockOptions.lease(lease)
+              : LockOptions.ttl(getDuration(command, "ttl", 10)))
+          .waitUpTo(getDuration(command, "wait", 0))
+          .holder(command.path("holder").asText());
   options = command.path("grouped").asBoolean() ? options.group(group) : options;
   if (command.has("permits")) {
     return options.mode(
@@ -276,12 +505,23 @@ LockOptions createLockOptions(JsonNode command) {
   return command.path("shared").asBoolean() ? options.shared() : options;
 }
 
+FeedOptions parseStart(JsonNode command) {
+  return command.has("cursor")
+      ? FeedOptions.from(FeedCursor.parse(command.path("cursor").asText()))
+      : FeedOptions.parseStart(command.path("start").asText("latest"));
+}
+
 FeedOptions createFeedOptions(JsonNode command) {
-  FeedOptions start =
-      command.has("cursor")
-          ? FeedOptions.from(FeedCursor.parse(command.path("cursor").asText()))
-          : FeedOptions.parseStart(command.path("start").asText("latest"));
-  FeedOptions options = start.prefix(command.path("key").asText());
+  FeedOptions options =
+      command.has("prefixes")
+          ? parseStart(command)
+              .prefixes(command.path("prefixes").valueStream().map(JsonNode::asText).toList())
+          : parseStart(command).prefix(command.path("key").asText());
+  if (command.has("partitions")) {
+    options =
+        options.partitions(command.path("partitions").valueStream().map(JsonNode::asInt).toList());
+  }
+  options = command.path("snapshot_if_expired").asBoolean() ? options.snapshotIfExpired() : options;
   return command.path("finite").asBoolean() ? options.untilCaughtUp() : options;
 }
 
@@ -305,7 +545,11 @@ Supplier<Object> createBatchReader(FeedReader reader) {
                         .stream())
             .toList(),
         "cursor",
-        batch.cursor().toString());
+        batch.cursor().toString(),
+        "changes",
+        encodeChanges(batch.changes()),
+        "snapshot_complete",
+        batch.cursor().isSnapshotComplete());
   };
 }
 

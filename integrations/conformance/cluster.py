@@ -67,9 +67,15 @@ class Cluster:
                 return False
 
     def show_partition(self, key):
-        command = [LAUNCHER, "partition", "show", key, "--json", "--endpoints", self.node_endpoints]
+        return json.loads(self.run_command("partition", "show", key, "--json"))
+
+    def wait_until_healthy(self):
+        self.run_command("status", "--wait", "60s")
+
+    def run_command(self, *arguments):
+        command = [LAUNCHER, *arguments, "--endpoints", self.node_endpoints]
         environment = os.environ | {"TENURE_CA_FILE": str(self.ca_file), "TENURE_ACCESS_TOKEN": self.token}
-        return json.loads(subprocess.check_output(command, env=environment))
+        return subprocess.check_output(command, env=environment)
 
     def count_calls(self):
         """Returns the number of calls that have reached any node as a primary."""

@@ -25,10 +25,12 @@ class AdapterProcess:
 
     def __init__(self, process):
         self.process = process
+        self.handle_callback = None
 
     def call(self, operation, key=None, **parameters):
         print(json.dumps({"operation": operation, "key": key} | parameters), file=self.process.stdin, flush=True)
-        response = json.loads(self.process.stdout.readline())
+        while "callback" in (response := json.loads(self.process.stdout.readline())):
+            print(json.dumps({"cursor": self.handle_callback(**response)}), file=self.process.stdin, flush=True)
         if "error" in response:
             error = tenure.TenureError(response["error"], response["message"], response.get("current_version"))
             error.key = response.get("key")
@@ -41,6 +43,32 @@ def cluster():
     """Each module has its own, because a test may leave servers dead."""
     with TemporaryDirectory() as directory, run_cluster(Path(directory)) as cluster:
         yield cluster
+
+
+@pytest.fixture(scope="module")
+def restarted_nodes(cluster):
+    with ExitStack() as stack:
+        yield stack
+
+
+@pytest.fixture
+def fail_over(cluster, restarted_nodes, proxy, fallback_proxy):
+    """Kills the primary of a key, and leaves the client only its second endpoint. The node restarts after the test."""
+    with ExitStack() as stack:
+
+        def restart_node(name, key):
+            restarted_nodes.enter_context(cluster.restart_node(name, key))
+            cluster.wait_until_healthy()
+
+        def fail_over(key):
+            primary = cluster.show_partition(key)["primary"]
+            stack.callback(restart_node, primary, key)
+            if primary == "node-2":
+                fallback_proxy.replace_target(cluster.node_urls[2], cluster.node_urls[0])
+            cluster.kill_server(primary)
+            proxy.mode = "disconnect"
+
+        yield fail_over
 
 
 @pytest.fixture

@@ -24,6 +24,11 @@ class FaultProxy(socketserver.ThreadingTCPServer):
         self.closed = threading.Event()
         threading.Thread(target=self.serve_forever, args=(0.02,), daemon=True).start()
 
+    def replace_target(self, old_endpoint, new_endpoint):
+        """Sends new connections to `new_endpoint` if the target is `old_endpoint`."""
+        if old_endpoint.endswith(f":{self.target_address[1]}"):
+            self.target_address = ("127.0.0.1", int(new_endpoint.rpartition(":")[2]))
+
     def server_close(self):
         self.closed.set()
         self.shutdown()

@@ -11,7 +11,6 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 import tenure
 from cluster import wait_until
-from tenure._transport import build_path
 
 
 def expect_error(code):
@@ -88,7 +87,7 @@ def test_python_prefix_deletion_ends_at_unanswered_attempt():
 
 
 def count_waiters(observer, name):
-    return observer._transport.call("GET", build_path("locks", name), repeatable=True)["waiters"]
+    return observer.get_lock_info(name).waiter_count
 
 
 def test_waiter_keeps_queue_position_for_several_periods(client, observer, key):

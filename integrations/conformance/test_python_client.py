@@ -313,7 +313,7 @@ def test_consumer_shrinks_batch_that_outlasted_its_timeout(
     event = f"event: changes\ndata: {json.dumps({'changes': changes, 'receipt': '1-1'})}\n\n"
     server.responses.extend([(200, ":\n\n" + event), create_error(404, "lease_not_found"), (200, END_EVENT)])
     times = [0]
-    monkeypatch.setattr(tenure._client, "read_clock", lambda: times[-1])
+    monkeypatch.setattr(tenure._consumer, "read_clock", lambda: times[-1])
     for _ in client.consume_feed("billing"):
         times.append(90)
     assert json.loads(server.requests[-1].body)["max_batch_changes"] == 5
@@ -329,7 +329,7 @@ def test_consumer_raises_batch_limit_after_fast_batches(server, client, monkeypa
         server.responses.extend([(200, ":\n\n" + event), acknowledgement])
     server.responses.append((200, END_EVENT))
     times = [0]
-    monkeypatch.setattr(tenure._client, "read_clock", lambda: times[-1])
+    monkeypatch.setattr(tenure._consumer, "read_clock", lambda: times[-1])
     for _ in client.consume_feed("billing"):
         times.append(90)
     limits = [json.loads(request.body).get("max_batch_changes") for request in server.requests[::2]]

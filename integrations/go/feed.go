@@ -4,14 +4,9 @@ import (
 	"context"
 	"encoding/json"
 	"iter"
-	"maps"
+	"strconv"
 	"strings"
 	"time"
-)
-
-const (
-	defaultProcessingTimeout = time.Minute
-	maxProcessingTimeout     = 24 * time.Hour
 )
 
 // Change is a committed change, or a row of the current state if Snapshot is true.
@@ -42,24 +37,43 @@ type Batch struct {
 	Changes          []Change
 	Cursor           string
 	SnapshotComplete bool
-	receipt          string
+	consumerEvent    consumerEvent
+}
+
+// consumerEvent has the fields of a named consumer's event, which need not be a batch.
+type consumerEvent struct {
+	eventType string
+	Shard
+	Receipt string
+	Cursors []ShardCursor
 }
 
 // FeedOptions selects changes.
 type FeedOptions struct {
-	Start         string // "latest" (the default), "earliest", "snapshot" or an RFC 3339 time.
-	Cursor        string // Overrides Start.
-	Prefix        string
-	Kinds         []string
-	UntilCaughtUp bool
+	Start             string // "latest" (the default), "earliest", "snapshot" or an RFC 3339 time.
+	Cursor            string // Overrides Start.
+	Prefix            string
+	Prefixes          []string // Up to 64, instead of Prefix.
+	Kinds             []string
+	Partitions        []int // All by default, or those of Cursor.
+	SnapshotIfExpired bool  // Where the cursor has expired, continues with a "history_gap" and a snapshot.
+	UntilCaughtUp     bool
 }
 
 func (o FeedOptions) encodeFields() fields {
-	parameters := fields{"until_caught_up": o.UntilCaughtUp}
+	parameters := fields{"until_caught_up": o.UntilCaughtUp, "snapshot_if_expired": o.SnapshotIfExpired}
 	parameters.setIfNotEmpty("from", o.Start)
 	parameters.setIfNotEmpty("cursor", o.Cursor)
 	parameters.setIfNotEmpty("prefix", o.Prefix)
 	parameters.setIfNotEmpty("kinds", strings.Join(o.Kinds, ","))
+	if len(o.Prefixes) > 0 {
+		parameters["prefixes"] = o.Prefixes
+	}
+	var partitions []string
+	for _, partition := range o.Partitions {
+		partitions = append(partitions, strconv.Itoa(partition))
+	}
+	parameters.setIfNotEmpty("partitions", strings.Join(partitions, ","))
 	return parameters
 }
 
@@ -85,101 +99,20 @@ func (c *Client) ReadFeed(ctx context.Context, options FeedOptions) iter.Seq2[Ba
 	return openStream(ctx, streamRequest{client: c, method: "POST", path: "/v1/feed", parameters: options.encodeFields()})
 }
 
-// ConsumeFeed blocks until an instance of the consumer name runs. Continuing the loop acknowledges a batch;
-// leaving it does not, and ends the instance.
-func (c *Client) ConsumeFeed(ctx context.Context, name string, options FeedOptions) iter.Seq2[Batch, error] {
-	path := buildPath("consumers", name)
-	firstRequest := streamRequest{client: c, method: "POST", path: path + "/feed", parameters: options.encodeFields(), isConsumer: true}
-	firstBatches := openStream(ctx, firstRequest)
-	return func(yield func(Batch, error) bool) {
-		for r, batches := firstRequest, firstBatches; ; batches = openStream(ctx, r) {
-			var err error
-			var raised fields
-			for batch, streamErr := range batches {
-				startTime := readClock()
-				if !yield(batch, streamErr) || streamErr != nil {
-					return
-				}
-				processingTime := readClock() - startTime
-				body := fields{"receipt": batch.receipt}.encodeJSON()
-				if err = c.call(ctx, request{method: "POST", target: path + "/acknowledge", body: body, repeatable: true}, &struct{}{}); err != nil {
-					r.parameters = adaptBatchLimits(r.parameters, batch.Changes, processingTime)
-					break
-				}
-				if raised = raiseBatchLimit(r.parameters, int64(len(batch.Changes)), processingTime); raised != nil {
-					r.parameters = raised
-					break
-				}
-			}
-			if raised == nil && !HasCode(err, "lease_not_found") {
-				if err != nil {
-					yield(Batch{}, err)
-				}
-				return
-			}
-		}
-	}
-}
-
-// adaptBatchLimits returns a consumer's parameters after a refused acknowledgement, with which a batch ends in time.
-func adaptBatchLimits(parameters fields, changes []Change, processingTime time.Duration) fields {
-	timeout := defaultProcessingTimeout
-	if millis, ok := parameters["processing_timeout_ms"].(int64); ok {
-		timeout = time.Duration(millis) * time.Millisecond
-	}
-	if processingTime < timeout/2 {
-		return parameters
-	}
-	changeTime := processingTime / time.Duration(max(1, len(changes)))
-	// The server never splits the changes of one record, such as a transaction.
-	recordTimes := map[[2]int64]time.Duration{}
-	newTimeout := timeout
-	for _, change := range changes {
-		record := [2]int64{int64(change.Partition), change.Index}
-		recordTimes[record] += changeTime
-		newTimeout = max(newTimeout, 2*recordTimes[record])
-	}
-	adapted := maps.Clone(parameters)
-	adapted["max_batch_changes"] = max(1, int64(timeout/4/changeTime))
-	adapted["processing_timeout_ms"] = min(newTimeout, maxProcessingTimeout).Milliseconds()
-	return adapted
-}
-
-// raiseBatchLimit returns a consumer's parameters with up to twice the limit, if a full batch was fast enough for a
-// larger one, and otherwise nil.
-func raiseBatchLimit(parameters fields, changeCount int64, processingTime time.Duration) fields {
-	// The server starts a consumer with batches of this size, and adapts them itself.
-	const firstBatchChanges = 30
-	limit, ok := parameters["max_batch_changes"].(int64)
-	if !ok || changeCount < limit {
-		return nil
-	}
-	targetTime := time.Duration(parameters["processing_timeout_ms"].(int64)) * time.Millisecond / 4
-	newLimit := changeCount * int64(targetTime) / int64(max(processingTime, targetTime/2))
-	if newLimit <= changeCount {
-		return nil
-	}
-	raised := maps.Clone(parameters)
-	raised["max_batch_changes"] = newLimit
-	if newLimit >= firstBatchChanges {
-		delete(raised, "max_batch_changes")
-	}
-	return raised
-}
-
 func decodeBatch(event map[string]string) (Batch, error) {
 	var data struct {
 		Changes []struct {
 			Change
 			Text string `json:"value"`
 		}
-		Receipt          string
+		consumerEvent
 		SnapshotComplete bool `json:"snapshot_complete"`
 	}
 	if err := json.Unmarshal([]byte(event["data"]), &data); err != nil {
 		return Batch{}, err
 	}
-	batch := Batch{Cursor: event["id"], SnapshotComplete: data.SnapshotComplete, receipt: data.Receipt}
+	data.eventType = event["event"]
+	batch := Batch{Cursor: event["id"], SnapshotComplete: data.SnapshotComplete, consumerEvent: data.consumerEvent}
 	for _, change := range data.Changes {
 		change.Value = append(change.Value, change.Text...)
 		batch.Changes = append(batch.Changes, change.Change)

@@ -12,13 +12,14 @@ import (
 // ErrReleased is the cause of a [Lock.Context] that ended by the holder's own release.
 var ErrReleased = errors.New("the lock was released")
 
-// hold is the renewal and the holder's deadline of a [Lock] or a [LockSet].
+// hold is the renewal and the holder's deadline of a [Lock], a [LockSet] or a [Lease].
 type hold struct {
 	client      *Client
 	description string
 	renewalPath string
 	leases      []string
 	group       *LockGroup // Renews this hold, unless it is nil.
+	parent      *hold      // The lease whose deadline and renewal this lock has, unless it is nil.
 	release     request
 	ttl         time.Duration
 	lifetime    context.Context
@@ -39,6 +40,9 @@ func (h *hold) TimeLeft() time.Duration {
 	if h.lifetime.Err() != nil {
 		return 0
 	}
+	if h.parent != nil {
+		return h.parent.TimeLeft()
+	}
 	return max(0, getTimeUntil(h.deadline))
 }
 
@@ -54,7 +58,10 @@ func (h *hold) Release(ctx context.Context) error {
 	}
 	ctx, cancel := detachContext(ctx)
 	defer cancel()
-	if err := h.client.call(ctx, h.release, &struct{}{}); err != nil && !HasCode(err, "stale_token") {
+	if err := h.client.call(ctx, h.release, &struct{}{}); err != nil && !HasCode(err, "stale_token", "lease_not_found") {
+		if h.parent != nil {
+			h.parent.cancel(h.parent.newLossError()) // Only the end of the lease would free the grant.
+		}
 		return err
 	}
 	h.released.Store(true)

@@ -3,6 +3,7 @@ package tenure
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"math"
@@ -41,11 +42,23 @@ type LockOptions struct {
 	Holder string        // A label for operators.
 	Mode   LockMode      // Exclusive by default, and always for a claim.
 	Group  *LockGroup    // The group that the grant joins, whose period it has.
+	// For AcquireLock, instead of TTL and Group: a lease of the lock's partition, with which the grant ends.
+	// It is lost if the outcome of the acquisition or of the release is unknown.
+	Lease *Lease
+}
+
+func (o LockOptions) checkWait() error {
+	if o.Wait < 0 {
+		return wrapError("invalid_argument", fmt.Errorf("options.Wait must be at least 0, but is %v", o.Wait))
+	}
+	return nil
 }
 
 // selectTTL fails unless the options' group, if any, can take a grant of c.
 func (o LockOptions) selectTTL(c *Client) (time.Duration, error) {
 	switch {
+	case o.Lease != nil:
+		return 0, wrapError("invalid_argument", errors.New("options.Lease applies only to AcquireLock"))
 	case o.Group == nil:
 		return cmp.Or(o.TTL, defaultTTL), nil
 	case o.Group.client != c:
@@ -110,11 +123,21 @@ func (g grant) computeDeadline(firstSendTime time.Duration) time.Duration {
 
 // AcquireLock fails with "lock_held" after options.Wait. ctx limits only the acquisition.
 func (c *Client) AcquireLock(ctx context.Context, name string, options LockOptions) (*Lock, error) {
+	if options.Lease != nil {
+		return options.Lease.acquireLock(ctx, c, name, options)
+	}
 	job, err := c.requestGrant(ctx, buildPath("locks", name), fields{}, options)
 	if err != nil {
 		return nil, err
 	}
 	return job.Lock, nil
+}
+
+// RevokeLock blocks the renewals of a grant's lease, so the lock moves at its holder's deadline.
+func (c *Client) RevokeLock(ctx context.Context, name string, token int64) error {
+	target := buildPath("locks", name) + fields{"token": token}.encodeQuery()
+	// The client's own secret would free one of its locks under the holder.
+	return c.call(ctx, request{method: "DELETE", target: target, releaseSecret: rand.Text()}, &struct{}{})
 }
 
 // ClaimNext locks the first unlocked key with the hash-tagged prefix, or returns nil after options.Wait.
@@ -140,8 +163,8 @@ func (c *Client) RetryLater(ctx context.Context, job *Job, delay time.Duration) 
 }
 
 func (c *Client) requestGrant(ctx context.Context, path string, body fields, options LockOptions) (*Job, error) {
-	if options.Wait < 0 {
-		return nil, wrapError("invalid_argument", fmt.Errorf("options.Wait must be at least 0, but is %v", options.Wait))
+	if err := options.checkWait(); err != nil {
+		return nil, err
 	}
 	ttl, err := options.selectTTL(c)
 	if err != nil {

@@ -31,8 +31,8 @@ func (c *Client) AcquireAllInModes(ctx context.Context, modes map[string]LockMod
 }
 
 func (c *Client) acquireSet(ctx context.Context, names []string, getMode func(string) LockMode, options LockOptions) (*LockSet, error) {
-	if options.Wait < 0 {
-		return nil, wrapError("invalid_argument", fmt.Errorf("options.Wait must be at least 0, but is %v", options.Wait))
+	if err := options.checkWait(); err != nil {
+		return nil, err
 	}
 	var err error
 	if options.TTL, err = options.selectTTL(c); err != nil {

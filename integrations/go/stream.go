@@ -20,10 +20,10 @@ const streamIdleTimeout = 15 * time.Second
 var errCaughtUp = errors.New("the stream has caught up")
 
 type streamRequest struct {
-	client       *Client
-	method, path string
-	parameters   fields
-	isConsumer   bool
+	client          *Client
+	method, path    string
+	parameters      fields
+	onDisconnection func() // Set for a named consumer, whose instance ends with its connection.
 }
 
 // stream reads events over successive connections.
@@ -52,7 +52,7 @@ type openedStream struct {
 func openStream(ctx context.Context, r streamRequest) iter.Seq2[Batch, error] {
 	first := &openedStream{stream: createStream(r, "")}
 	// A server has stored a new consumer's start before its first heartbeat.
-	heartbeatSuffices := r.isConsumer || r.parameters["cursor"] != nil
+	heartbeatSuffices := r.onDisconnection != nil || r.parameters["cursor"] != nil
 	for {
 		first.batch, first.err = first.readBatch(ctx)
 		if first.batch != nil || first.err != nil || heartbeatSuffices {
@@ -97,6 +97,9 @@ func (s *stream) readBatch(ctx context.Context) (*Batch, error) {
 		if err == errCaughtUp {
 			return nil, err
 		}
+		if s.onDisconnection != nil {
+			s.onDisconnection()
+		}
 		if failureCount == 1 {
 			deadline = time.Now().Add(s.client.timeout)
 		}
@@ -134,7 +137,7 @@ func (s *stream) attemptRead(ctx context.Context) (*Batch, error) {
 		return nil, errCaughtUp
 	case "failure":
 		return nil, decodeError(http.StatusOK, []byte(event["data"]))
-	case "changes":
+	case "changes", "assigned", "revoked":
 		batch, err := decodeBatch(event)
 		if err != nil {
 			return nil, wrapTransportError(err)

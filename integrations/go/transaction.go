@@ -82,7 +82,7 @@ func (t *Transaction) Get(key string) *Transaction {
 	return t.addOperation(key, fields{"get": key})
 }
 
-// Put stores value. The valid options are [WithTTL] and [WithDelay].
+// Put stores value. The valid options are [WithTTL], [WithLease] and [WithDelay].
 func (t *Transaction) Put(key string, value []byte, options ...WriteOption) *Transaction {
 	return t.addOperation(key, fields{"put": key, "value_base64": base64.StdEncoding.EncodeToString(value)}, options...)
 }

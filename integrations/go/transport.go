@@ -94,7 +94,7 @@ func decodeError(status int, content []byte) error {
 	return failure
 }
 
-// fields holds a request's parameters: strings, integers, booleans and slices of fields.
+// fields holds a request's parameters: strings, integers, booleans and slices of strings or fields.
 type fields map[string]any
 
 func (f fields) setIfNotEmpty(name, value string) {

@@ -2,17 +2,20 @@
 
 import json
 import math
+import secrets
 import ssl
 import threading
 import weakref
-from collections import Counter
 from collections.abc import Callable, Generator, Iterable, Iterator, Mapping, Sequence
 from contextlib import closing, suppress
 from dataclasses import dataclass
 from functools import partial
-from typing import Self, TypeVar, cast
+from typing import Self, TypeVar, Unpack
 
 from ._clock import read_clock
+from ._consumer import ConsumerInstance, ConsumerOptions, Shard, ShardBatch
+from ._feed import FeedOptions, encode_feed_options, open_stream, read_batches
+from ._lease import Lease, LeasedLock, get_lease_id
 from ._lock import GrantHold, Hold, Lock, LockMode, LockSet
 from ._lock_group import LockGroup
 from ._lock_set import request_lock_set
@@ -21,8 +24,8 @@ from ._model import (
     Entry,
     Json,
     TenureError,
+    check_wait,
     create_unknown_outcome,
-    decode_batch,
     decode_entry,
     decode_ttl,
     decode_value,
@@ -31,6 +34,17 @@ from ._model import (
     to_milliseconds,
 )
 from ._process import ProcessLocal
+from ._status import (
+    ConsumerInfo,
+    ConsumerStatus,
+    Leader,
+    LeaseInfo,
+    LockInfo,
+    decode_consumer_info,
+    decode_consumer_status,
+    decode_lease_info,
+    decode_lock_info,
+)
 from ._transaction import Transaction
 from ._transport import RETRY_WINDOW, Transport, add_query, build_path
 
@@ -38,10 +52,8 @@ CLAIMS_PATH = "/v1/claims"
 DEFAULT_TTL = 10
 FIRST_PAGE_SIZE = 1000
 MAX_PAGE_SIZE = 10_000
-DEFAULT_PROCESSING_TIMEOUT_MS = 60_000
-MAX_PROCESSING_TIMEOUT = 86_400
-# The server starts a consumer with batches of this size, and adapts them itself.
-FIRST_BATCH_CHANGES = 30
+MAX_LOCK_PAGE_SIZE = 1000
+MAX_BATCH_KEYS = 1000
 # A grant that was never returned has no holder, and expires with its lease.
 REPEATED_WAIT_CODES = {"lock_held", "not_found", "stale_token", "lease_not_found", "outcome_unknown"}
 
@@ -112,18 +124,25 @@ class Client:
 
     def get(self, key: str) -> Entry | None:
         """Returns None if `key` is absent."""
-        try:
-            fields = self._transport.call("GET", build_path("keys", key), repeatable=True)
-            return decode_entry(fields | {"key": key})
-        except TenureError as error:
-            if error.code == "not_found":
-                return None
-            raise
+        fields = self._find_resource(build_path("keys", key))
+        return None if fields is None else decode_entry(fields | {"key": key})
+
+    def get_all(self, keys: Iterable[str]) -> dict[str, Entry]:
+        """Reads any number of `keys`, each at its own instant, and returns those that exist in their order."""
+        unique_keys = list_unique_keys(keys)
+        entries: dict[str, Entry] = {}
+        read_count = 0
+        while read_count < len(unique_keys):
+            body = {"keys": unique_keys[read_count : read_count + MAX_BATCH_KEYS]}
+            response = self._transport.call("POST", "/v1/batch-gets", body, repeatable=True)
+            entries.update((fields["key"], decode_entry(fields)) for fields in response["keys"])
+            read_count += response["read_count"]
+        return entries
 
     def get_all_atomically(self, keys: Iterable[str]) -> dict[str, Entry]:
         """Reads up to 128 `keys` of any partitions at one instant, and returns those that exist."""
         transaction = self.begin_transaction()
-        unique_keys = dict.fromkeys(keys)
+        unique_keys = list_unique_keys(keys)
         for key in unique_keys:
             transaction.get(key)
         return {key: entry for key, entry in transaction.commit().values.items() if entry} if unique_keys else {}
@@ -135,12 +154,16 @@ class Client:
         *,
         if_version: int | None = None,
         ttl: float | None = None,
+        lease: Lease | str | None = None,
         delay: float | None = None,
         fence: Lock | None = None,
     ) -> int:
-        """Returns the new version. An `if_version` of 0 requires an absent key. No claim gets the key for `delay`."""
+        """Returns the new version. An `if_version` of 0 requires an absent key. No claim gets the key for `delay`.
+
+        The key ends after `ttl`, or with `lease`: a lease of its partition, or the id of one.
+        """
         query = {"if_version": if_version, "ttl_ms": to_milliseconds(ttl), "delay_ms": to_milliseconds(delay)}
-        target = add_query(build_path("keys", key), query | encode_fence(fence))
+        target = add_query(build_path("keys", key), query | {"lease": get_lease_id(lease)} | encode_fence(fence))
         return int(self._transport.call("PUT", target, encode_value(value))["version"])
 
     def delete(self, key: str, *, if_version: int | None = None, fence: Lock | None = None) -> bool:
@@ -208,6 +231,7 @@ class Client:
         holder: str | None = None,
         on_lost: Callable[[], object] | None = None,
         group: LockGroup | None = None,
+        lease: Lease | None = None,
         shared: bool = False,
         permits: int | None = None,
         weight: int | None = None,
@@ -215,11 +239,94 @@ class Client:
         """Raises `lock_held` after `wait`. `on_lost` runs on a background thread when `Lock.lost` is set.
 
         The grant is exclusive unless it is `shared`, or takes `weight` (by default 1) of `permits`.
-        `ttl` is 10, or that of the `group` that the lock joins.
+        `ttl` is 10, or that of the `group` that the lock joins, or that of a `lease` of its partition.
+        That `lease` is lost if the outcome of the acquisition or of the release is unknown.
         """
         parameters = {"holder": holder} | LockMode(shared, permits, weight)._encode()
         path = build_path("locks", name)
-        return self._request_grant(path, parameters, ttl, wait, on_lost, group, lambda lock, _: lock)
+        if lease is None:
+            return self._request_grant(path, parameters, ttl, wait, on_lost, group, lambda lock, _: lock)
+        if ttl is not None or group or lease._transport is not self._transport:
+            raise ValueError("lease must have been granted by this client, and excludes ttl and group")
+        lock = LeasedLock(lease, lease._request_grant(path, parameters, check_wait(wait)), on_lost)
+        return self._start_hold(lock, partial(lease._add_lock, lock), lambda: lock)
+
+    def get_lock_info(self, name: str) -> LockInfo | None:
+        """Returns None if the lock is free."""
+        fields = self._find_resource(build_path("locks", name))
+        return None if fields is None else decode_lock_info(fields)
+
+    def list_locks(self, prefix: str = "") -> Iterator[LockInfo]:
+        """Yields the held locks with `prefix` in order of name. The listing is not a snapshot."""
+        query: Json = {"prefix": prefix, "limit": MAX_LOCK_PAGE_SIZE}
+        while True:
+            page = self._transport.call("GET", add_query("/v1/locks", query), repeatable=True)
+            yield from map(decode_lock_info, page["locks"])
+            if "next_start_after" not in page:
+                return
+            query["start_after"] = page["next_start_after"]
+
+    def check_token(self, name: str, token: int) -> bool:
+        """Returns whether `token` is that of a live grant of the lock `name`."""
+        return self._find_resource(add_query(build_path("grants", name), {"token": token}), "stale_token") is not None
+
+    def revoke_lock(self, name: str, token: int) -> None:
+        """Blocks the renewals of a grant's lease, so the lock moves at its holder's deadline."""
+        target = add_query(build_path("locks", name), {"token": token})
+        # The client's own secret would free one of its locks under the holder.
+        self._transport.call("DELETE", target, release_secret=secrets.token_hex(16))
+
+    def grant_lease(
+        self, partition_key: str, *, ttl: float = DEFAULT_TTL, on_lost: Callable[[], object] | None = None
+    ) -> Lease:
+        """Creates a lease in the partition of `partition_key`, which is a key or a hash tag."""
+        first_send_time = read_clock()
+        body = {"partition_key": partition_key, "ttl_ms": to_milliseconds(ttl)}
+        lease = Lease(self._transport, self._transport.call("POST", "/v1/leases", body), first_send_time, ttl, on_lost)
+        return self._start_grant(lease, None, lambda: lease)
+
+    def get_lease_info(self, lease_id: str) -> LeaseInfo | None:
+        """Returns None if the lease has ended."""
+        fields = self._find_resource(build_path("leases", lease_id), "lease_not_found")
+        return None if fields is None else decode_lease_info(fields)
+
+    def renew_lease(self, lease_id: str) -> None:
+        """Restarts the period of a lease once. Raises `lease_not_found` if it has ended or is revoked."""
+        self._transport.call("POST", f"{build_path('leases', lease_id)}/renew", {}, repeatable=True)
+
+    def revoke_lease(self, lease_id: str) -> None:
+        """Blocks the renewals of a lease, so it ends at its holder's deadline."""
+        self._transport.call("POST", f"{build_path('leases', lease_id)}/revoke", {})
+
+    def campaign(
+        self,
+        election: str,
+        candidate: str,
+        *,
+        ttl: float = DEFAULT_TTL,
+        wait: float = math.inf,
+        on_lost: Callable[[], object] | None = None,
+    ) -> Lock:
+        """Blocks until `candidate` is elected, first in first out. Raises `lock_held` after `wait`.
+
+        The result is the lock `election`. Its token is the term, and its release resigns.
+        """
+        return self.acquire_lock(election, ttl=ttl, wait=wait, holder=candidate, on_lost=on_lost)
+
+    def get_leader(self, election: str) -> Leader | None:
+        """Returns None if `election` has no leader."""
+        lock = self.get_lock_info(election)
+        return Leader(lock.grants[0].holder, lock.grants[0].token) if lock else None
+
+    def observe_leader(self, election: str) -> Generator[Leader | None, None, None]:
+        """Yields the leader or None, and then each change. It reads the latest leader, so it may skip a short term."""
+        with closing(self.watch(lock=election)) as batches:
+            leader = self.get_leader(election)
+            yield leader
+            for batch in batches:
+                if batch.changes and (new_leader := self.get_leader(election)) != leader:
+                    leader = new_leader
+                    yield leader
 
     def create_lock_group(self, *, ttl: float = DEFAULT_TTL, on_lost: Callable[[], object] | None = None) -> LockGroup:
         """Creates one lease for locks of any partitions, which join it as their `group`. It sends nothing."""
@@ -289,67 +396,67 @@ class Client:
     ) -> Generator[Batch, None, None]:
         """Yields the state of one `key`, `lock` or hash-tagged `prefix`, and then each change."""
         parameters = {"key": key, "lock": lock, "prefix": prefix, "cursor": cursor}
-        return open_stream(self._read_batches("GET", "/v1/watch", parameters))
+        return open_stream(read_batches(self._transport, "GET", "/v1/watch", parameters))
 
-    def read_feed(
-        self,
-        *,
-        start: str = "latest",
-        cursor: str | None = None,
-        prefix: str | None = None,
-        kinds: Sequence[str] = (),
-        until_caught_up: bool = False,
-    ) -> Generator[Batch, None, None]:
+    def read_feed(self, **options: Unpack[FeedOptions]) -> Generator[Batch, None, None]:
         """Yields each change after `cursor`, or else from `start`: latest, earliest, snapshot or an ISO 8601 time."""
-        parameters = encode_feed_options(start, prefix, kinds, until_caught_up) | {"cursor": cursor}
-        return open_stream(self._read_batches("POST", "/v1/feed", parameters))
+        return open_stream(read_batches(self._transport, "POST", "/v1/feed", encode_feed_options(options)))
 
-    def consume_feed(
+    def consume_feed(self, name: str, **options: Unpack[ConsumerOptions]) -> Generator[Batch, None, None]:
+        """Runs an instance of the consumer `name`. Requesting the next batch acknowledges the previous one."""
+        instance = ConsumerInstance(self._transport, name, options)
+
+        def generate_batches() -> Generator[Batch | None, None, None]:
+            with closing(instance.consume_batches()) as batches:
+                for batch in batches:
+                    yield Batch(batch.changes, "", False) if batch else None
+
+        return open_stream(generate_batches())
+
+    def consume_exactly_once(
         self,
         name: str,
-        *,
-        start: str = "latest",
-        prefix: str | None = None,
-        kinds: Sequence[str] = (),
-        until_caught_up: bool = False,
-    ) -> Generator[Batch, None, None]:
-        """Runs an instance of the consumer `name`. Requesting the next batch acknowledges the previous one."""
-        parameters = encode_feed_options(start, prefix, kinds, until_caught_up)
-        return open_stream(self._consume_batches(build_path("consumers", name), parameters))
+        on_assigned: Callable[[Shard], str | None],
+        on_revoked: Callable[[Shard], object] | None = None,
+        **options: Unpack[ConsumerOptions],
+    ) -> Generator[ShardBatch, None, None]:
+        """Runs an instance of the consumer `name`, whose cursors the application stores with its output.
 
-    def _consume_batches(self, path: str, parameters: Json) -> Generator[Batch | None, None, None]:
-        while True:
-            with closing(self._transport.stream("POST", f"{path}/feed", parameters)) as events:
-                for event in events:
-                    if event is None:
-                        # The server has stored a new consumer's start before its first heartbeat.
-                        yield None
-                        continue
-                    fields, cursor = event
-                    start_time = read_clock()
-                    yield decode_batch(fields, cursor)
-                    processing_time = read_clock() - start_time
-                    try:
-                        body = {"receipt": fields["receipt"]}
-                        self._transport.call("POST", f"{path}/acknowledge", body, repeatable=True)
-                    except TenureError as error:
-                        if error.code != "lease_not_found":
-                            raise
-                        parameters = adapt_batch_limits(parameters, fields["changes"], processing_time)
-                        break
-                    if raised := raise_batch_limit(parameters, len(fields["changes"]), processing_time):
-                        parameters = raised
-                        break
-                else:
-                    return
+        `on_assigned` raises the shard's stored token to `shard.token`, and returns its stored cursor or None.
+        Store each batch in one transaction that aborts unless each stored token is the shard's, and acknowledge it.
+        Both callbacks run on the thread that requests a batch.
+        """
+        return open_stream(ConsumerInstance(self._transport, name, options, on_assigned, on_revoked).consume_batches())
 
-    def _read_batches(self, method: str, path: str, parameters: Json) -> Generator[Batch | None, None, None]:
-        with closing(self._transport.stream(method, path, parameters)) as events:
-            for event in events:
-                if event:
-                    yield decode_batch(*event)
-                elif parameters["cursor"]:
-                    yield None
+    def list_consumers(self) -> list[ConsumerStatus]:
+        """Returns every consumer in order of name. It needs admin permission."""
+        response = self._transport.call("GET", "/v1/consumers?fresh=true", repeatable=True)
+        return [decode_consumer_status(fields) for fields in response["consumers"]]
+
+    def get_consumer_info(self, name: str) -> ConsumerInfo | None:
+        """Returns None if the consumer does not exist."""
+        fields = self._find_resource(build_path("consumers", name))
+        return None if fields is None else decode_consumer_info(fields)
+
+    def reset_consumer(self, name: str, *, start: str | None = None, cursor: str | None = None) -> None:
+        """Moves a stopped consumer to either `start` or `cursor`."""
+        self._transport.call("POST", f"{build_path('consumers', name)}/reset", {"from": start, "cursor": cursor})
+
+    def skip_change(self, name: str, change_id: str) -> None:
+        """Moves a stopped consumer past a change, which must be the next in its partition."""
+        self._transport.call("POST", f"{build_path('consumers', name)}/skip", {"id": change_id})
+
+    def delete_consumer(self, name: str) -> bool:
+        """Deletes a stopped consumer with its cursor, and returns whether it existed."""
+        return bool(self._transport.call("DELETE", build_path("consumers", name))["existed"])
+
+    def _find_resource(self, target: str, absence_code: str = "not_found") -> Json | None:
+        try:
+            return self._transport.call("GET", target, repeatable=True)
+        except TenureError as error:
+            if error.code == absence_code:
+                return None
+            raise
 
     def _request_grant(
         self,
@@ -362,9 +469,7 @@ class Client:
         create_result: Callable[[Lock, Json], T],
     ) -> T:
         ttl = self._select_ttl(ttl, group)
-        if not wait >= 0:
-            raise ValueError(f"wait must be at least 0, but is {wait}")
-        wait_deadline = read_clock() + wait
+        wait_deadline = read_clock() + check_wait(wait)
         wait_id = None
         possibly_granted = False
         while True:
@@ -423,51 +528,11 @@ def decode_job(lock: Lock, grant: Json) -> Job:
     )
 
 
-def adapt_batch_limits(parameters: Json, changes: Sequence[Json], processing_time: float) -> Json:
-    """Returns a consumer's parameters after a refused acknowledgement, with which a batch ends in time."""
-    timeout = parameters.get("processing_timeout_ms", DEFAULT_PROCESSING_TIMEOUT_MS) / 1000
-    if processing_time < timeout / 2:
-        return parameters
-    change_time = processing_time / len(changes)
-    # The server never splits the changes of one record, such as a transaction.
-    record_time = change_time * max(Counter((change["partition"], change["index"]) for change in changes).values())
-    return parameters | {
-        "max_batch_changes": max(1, int(timeout / 4 / change_time)),
-        "processing_timeout_ms": to_milliseconds(min(max(timeout, 2 * record_time), MAX_PROCESSING_TIMEOUT)),
-    }
-
-
-def raise_batch_limit(parameters: Json, change_count: int, processing_time: float) -> Json | None:
-    """Returns a consumer's parameters with up to twice the limit, if a full batch was fast enough for a larger one."""
-    limit = parameters.get("max_batch_changes")
-    if limit is None or change_count < limit:
-        return None
-    target_time = parameters["processing_timeout_ms"] / 1000 / 4
-    new_limit = int(change_count * target_time / max(processing_time, target_time / 2))
-    if new_limit <= change_count:
-        return None
-    return parameters | {"max_batch_changes": new_limit if new_limit < FIRST_BATCH_CHANGES else None}
-
-
-def open_stream(events: Generator[Batch | None, None, None]) -> Generator[Batch, None, None]:
-    """Blocks until the first of `events`, which shows that the stream's start is fixed, and returns the batches."""
-
-    def generate_batches() -> Generator[Batch | None, None, None]:
-        with closing(events):
-            first_batch = next(events, None)
-            yield None
-            if first_batch:
-                yield first_batch
-            yield from filter(None, events)
-
-    batches = generate_batches()
-    next(batches)
-    return cast(Generator[Batch, None, None], batches)
+def list_unique_keys(keys: Iterable[str]) -> list[str]:
+    if isinstance(keys, str):
+        raise TypeError(f"keys must be a collection of keys, but is the string {keys!r}")
+    return list(dict.fromkeys(keys))
 
 
 def encode_fence(lock: Lock | None) -> Json:
     return lock._build_fence() if lock else {}
-
-
-def encode_feed_options(start: str, prefix: str | None, kinds: Sequence[str], until_caught_up: bool) -> Json:
-    return {"from": start, "prefix": prefix, "kinds": ",".join(kinds) or None, "until_caught_up": until_caught_up}

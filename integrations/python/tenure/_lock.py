@@ -35,7 +35,7 @@ class HoldState:
 
 
 class Hold(ABC):
-    """A lock, a lock set or a lock group that is renewed in the background. Leaving its `with` block releases it.
+    """A lock, lock set, lock group or lease that is renewed in the background. Leaving its `with` block releases it.
 
     It belongs to the process that acquired it. In a forked child it is lost, and `on_lost` does not run.
     """

@@ -5,7 +5,7 @@ from collections.abc import Callable
 
 from ._clock import read_clock
 from ._lock import LockSet
-from ._model import Json, TenureError, create_unknown_outcome, to_milliseconds
+from ._model import Json, TenureError, check_wait, create_unknown_outcome, to_milliseconds
 from ._transport import Transport
 
 # The server's limit. A set keeps its queue positions only within one request.
@@ -25,9 +25,7 @@ def request_lock_set(
     on_lost: Callable[[], object] | None,
 ) -> LockSet:
     """Repeats the request until `wait`, and after an unknown outcome for another `timeout`."""
-    if not wait >= 0:
-        raise ValueError(f"wait must be at least 0, but is {wait}")
-    wait_deadline = read_clock() + wait
+    wait_deadline = read_clock() + check_wait(wait)
     while True:
         first_send_time = read_clock()
         request_wait = min(max(0, wait_deadline - first_send_time), MAX_REQUEST_WAIT)

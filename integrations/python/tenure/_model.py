@@ -91,6 +91,12 @@ def to_milliseconds(seconds: float | None) -> int | None:
     return None if seconds is None else math.ceil(seconds * 1000)
 
 
+def check_wait(wait: float) -> float:
+    if not wait >= 0:
+        raise ValueError(f"wait must be at least 0, but is {wait}")
+    return wait
+
+
 def omit_none(fields: Json) -> Json:
     return {name: value for name, value in fields.items() if value is not None}
 
@@ -121,7 +127,7 @@ def decode_error(fields: Json) -> TenureError:
     return error
 
 
-def decode_batch(fields: Json, cursor: str) -> Batch:
+def decode_changes(fields: Json) -> list[Change]:
     changes = []
     for change in fields["changes"]:
         known_fields = {name: change[name] for name in Change.__annotations__ if name in change}
@@ -129,4 +135,4 @@ def decode_batch(fields: Json, cursor: str) -> Batch:
         if "transaction_partitions" in change:
             known_fields["transaction_partitions"] = tuple(change["transaction_partitions"])
         changes.append(Change(**known_fields))
-    return Batch(changes, cursor, fields.get("snapshot_complete", False))
+    return changes

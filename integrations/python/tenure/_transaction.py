@@ -3,6 +3,7 @@
 import base64
 from typing import Self
 
+from ._lease import Lease, get_lease_id
 from ._lock import Hold, Lock
 from ._model import Commit, Json, decode_entry, encode_value, omit_none, to_milliseconds
 from ._transport import Transport
@@ -41,9 +42,9 @@ class Transaction:
         self._operations.append({"get": key})
         return self
 
-    def put(self, key: str, value: bytes | str, *, ttl: float | None = None) -> Self:
-        encoded_value = encode_base64(value)
-        self._operations.append(omit_none({"put": key, "value_base64": encoded_value, "ttl_ms": to_milliseconds(ttl)}))
+    def put(self, key: str, value: bytes | str, *, ttl: float | None = None, lease: Lease | str | None = None) -> Self:
+        operation = {"put": key, "value_base64": encode_base64(value), "ttl_ms": to_milliseconds(ttl)}
+        self._operations.append(omit_none(operation | {"lease": get_lease_id(lease)}))
         return self
 
     def delete(self, key: str) -> Self:

@@ -11,6 +11,7 @@ import threading
 from collections.abc import Generator, Iterator, Sequence
 from contextlib import closing, contextmanager, suppress
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
+from typing import NamedTuple
 from urllib.parse import SplitResult, quote, urlencode, urlsplit
 
 from ._clock import read_clock, read_wall_milliseconds
@@ -51,6 +52,14 @@ CODES_BY_STATUS = {
     504: {"outcome_unknown"},
     507: {"disk_full"},
 }
+
+
+class Event(NamedTuple):
+    """A server's event, a "heartbeat", or a "disconnection" after which the stream resumes."""
+
+    type: str
+    fields: Json
+    cursor: str = ""
 
 
 def build_path(collection: str, name: str) -> str:
@@ -257,8 +266,8 @@ class Transport:
             raise create_unknown_outcome(error)
         raise error
 
-    def stream(self, method: str, path: str, parameters: Json) -> Generator[tuple[Json, str] | None, None, None]:
-        """Yields each batch with its cursor, and None for a heartbeat. After a failure or a fork, it resumes there."""
+    def stream(self, method: str, path: str, parameters: Json) -> Generator[Event, None, None]:
+        """Yields each event. After a failure or a fork, it resumes at the cursor of the last one."""
         failure_count = 0
         deadline = 0.0
         index = start_index = self._endpoint_index
@@ -286,15 +295,16 @@ class Transport:
                                     return
                                 case "failure":
                                     raise decode_error(json.loads(event["data"]))
-                                case "changes":
+                                case None:
+                                    yield Event("heartbeat", {})
+                                case event_type:
                                     if cursor := event.get("id", ""):
                                         parameters = parameters | {"cursor": cursor}
-                                    yield json.loads(event["data"]), cursor
-                                case _:
-                                    yield None
+                                    yield Event(event_type, json.loads(event["data"]), cursor)
                             failure_count = 0
                             if os.getpid() != process_id:
                                 break
+                yield Event("disconnection", {})
                 continue
             except (OSError, HTTPException) as cause:
                 error = TenureError("unavailable", f"{self._get_url(index).netloc}: {cause!r}")
@@ -306,6 +316,7 @@ class Transport:
             resumable = error.code in RETRYABLE_CODES | {"stale_token", "lease_not_found"}
             if not resumable or read_clock() >= deadline:
                 raise error
+            yield Event("disconnection", {})
             failure_count += 1
             self._fail_over(index, failure_count, answered=answered)
             # Calls may have found a serving endpoint while the stream was open.

@@ -30,11 +30,19 @@ type command struct {
 	Delay                                                 float64
 	Expected                                              string
 	Fenced, Finite, Grouped, Reverse, Shared              bool
+	Leased                                                bool
+	Holder, Label, Lease                                  string
+	Prefixes                                              []string
+	Partitions                                            []int
+	SnapshotIfExpired                                     bool   `json:"snapshot_if_expired"`
+	MaxBatchChanges                                       int    `json:"max_batch_changes"`
+	FencingToken                                          int64  `json:"fencing_token"`
+	ChangeID                                              string `json:"change_id"`
 }
 
 type object = map[string]any
 
-// hold is a lock, a lock set or a lock group.
+// hold is a lock, a lock set, a lock group or a lease.
 type hold interface {
 	Context() context.Context
 	IsHeld() bool
@@ -43,13 +51,33 @@ type hold interface {
 }
 
 type adapter struct {
-	client    *tenure.Client
-	lock      *tenure.Lock
-	set       *tenure.LockSet
-	group     *tenure.LockGroup
-	hold      hold
-	job       *tenure.Job
-	readBatch func() (tenure.Batch, error, bool)
+	client         *tenure.Client
+	lock           *tenure.Lock
+	set            *tenure.LockSet
+	group          *tenure.LockGroup
+	hold           hold
+	job            *tenure.Job
+	readBatch      func() (tenure.Batch, error, bool)
+	lease          *tenure.Lease
+	shardBatch     *tenure.ShardBatch
+	readShardBatch func() (*tenure.ShardBatch, error, bool)
+	readLeader     func() (*tenure.Leader, error, bool)
+}
+
+var decoder, encoder = json.NewDecoder(os.Stdin), json.NewEncoder(os.Stdout)
+
+func sendCallback(name string, shard tenure.Shard) (string, error) {
+	var reply command
+	err := errors.Join(encoder.Encode(object{"callback": name, "shard": shard.Index, "token": shard.Token}), decoder.Decode(&reply))
+	return reply.Cursor, err
+}
+
+func encodeChanges(changes []tenure.Change) []object {
+	encoded := []object{}
+	for _, c := range changes {
+		encoded = append(encoded, object{"id": c.ID, "partition": c.Partition, "kind": c.Kind, "key": c.Key, "snapshot": c.Snapshot, "value": hex.EncodeToString(c.Value)})
+	}
+	return encoded
 }
 
 func toDuration(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }
@@ -87,12 +115,23 @@ func (a *adapter) runCommand(ctx context.Context, c command) (any, error) {
 	if c.Max != nil {
 		options = append(options, tenure.AtMost(*c.Max))
 	}
-	lockOptions := tenure.LockOptions{TTL: toDuration(c.TTL), Wait: toDuration(c.Wait)}
+	lockOptions := tenure.LockOptions{TTL: toDuration(c.TTL), Wait: toDuration(c.Wait), Holder: c.Holder}
 	lockOptions.Mode = tenure.LockMode{Shared: c.Shared, Permits: c.Permits, Weight: c.Weight}
 	if c.Grouped {
 		lockOptions.Group = a.group
 	}
 	feedOptions := tenure.FeedOptions{Start: c.Start, Cursor: c.Cursor, Prefix: c.Key, UntilCaughtUp: c.Finite}
+	feedOptions.Prefixes, feedOptions.Partitions, feedOptions.SnapshotIfExpired = c.Prefixes, c.Partitions, c.SnapshotIfExpired
+	var consumerOptions []tenure.ConsumerOption
+	if c.Label != "" {
+		consumerOptions = append(consumerOptions, tenure.WithLabel(c.Label))
+	}
+	if c.MaxBatchChanges != 0 {
+		consumerOptions = append(consumerOptions, tenure.WithMaxBatchChanges(c.MaxBatchChanges))
+	}
+	if c.Leased {
+		options, lockOptions.Lease = append(options, tenure.WithLease(a.lease.ID)), a.lease
+	}
 	switch c.Operation {
 	case "connect":
 		config := tenure.Config{Endpoints: c.Endpoints, AccessToken: c.Token, Timeout: toDuration(c.Timeout)}
@@ -128,6 +167,9 @@ func (a *adapter) runCommand(ctx context.Context, c command) (any, error) {
 	case "get_all_atomically":
 		entries, err := a.client.GetAllAtomically(ctx, c.Keys...)
 		return encodeEntries(entries), err
+	case "get_all":
+		entries, err := a.client.GetAll(ctx, c.Keys...)
+		return encodeEntries(entries), err
 	case "swap":
 		expected, _ := hex.DecodeString(c.Expected)
 		commit, err := a.client.BeginTransaction().IfValue(c.Key, expected).Get(c.Key).Get(c.Key+"count").
@@ -136,7 +178,7 @@ func (a *adapter) runCommand(ctx context.Context, c command) (any, error) {
 	case "put_all_atomically":
 		transaction := a.client.BeginTransaction()
 		for _, key := range c.Keys {
-			transaction.Put(key, value)
+			transaction.Put(key, value, options...)
 		}
 		commit, err := transaction.Commit(ctx)
 		return commit.Version, err
@@ -208,7 +250,7 @@ func (a *adapter) runCommand(ctx context.Context, c command) (any, error) {
 	case "read_feed":
 		a.readBatch, _ = iter.Pull2(a.client.ReadFeed(ctx, feedOptions))
 	case "consume_feed":
-		a.readBatch, _ = iter.Pull2(a.client.ConsumeFeed(ctx, c.Consumer, feedOptions))
+		a.readBatch, _ = iter.Pull2(a.client.ConsumeFeed(ctx, c.Consumer, feedOptions, consumerOptions...))
 	case "read_batch":
 		batch, err, ok := a.readBatch()
 		if !ok {
@@ -221,16 +263,50 @@ func (a *adapter) runCommand(ctx context.Context, c command) (any, error) {
 				transactions = append(transactions, []any{change.TransactionID, change.TransactionPartitions})
 			}
 		}
-		return object{"values": values, "transactions": transactions, "cursor": batch.Cursor}, err
+		return object{"values": values, "transactions": transactions, "cursor": batch.Cursor,
+			"changes": encodeChanges(batch.Changes), "snapshot_complete": batch.SnapshotComplete}, err
+	case "consume_exactly_once":
+		listener := tenure.ShardListener{
+			OnAssigned: func(shard tenure.Shard) (string, error) { return sendCallback("assigned", shard) },
+			OnRevoked:  func(shard tenure.Shard) { _, _ = sendCallback("revoked", shard) },
+		}
+		a.readShardBatch, _ = iter.Pull2(a.client.ConsumeExactlyOnce(ctx, c.Consumer, feedOptions, listener, consumerOptions...))
+	case "read_shard_batch":
+		if a.shardBatch, err, _ = a.readShardBatch(); a.shardBatch != nil {
+			cursors := [][]any{}
+			for _, cursor := range a.shardBatch.Cursors {
+				cursors = append(cursors, []any{cursor.Index, cursor.Token, cursor.Cursor})
+			}
+			return object{"changes": encodeChanges(a.shardBatch.Changes), "cursors": cursors}, nil
+		}
+	case "acknowledge":
+		a.shardBatch.Acknowledge()
+	case "grant_lease":
+		if a.lease, err = a.client.GrantLease(ctx, c.Key, toDuration(c.TTL)); err == nil {
+			a.hold = a.lease
+			return a.lease.ID, nil
+		}
+	case "select_lease":
+		a.hold = a.lease
+	case "campaign":
+		if a.lock, err = a.client.Campaign(ctx, c.Key, c.Holder, toDuration(c.TTL)); err == nil {
+			a.hold = a.lock
+			return a.lock.Token, nil
+		}
+	case "observe_leader":
+		a.readLeader, _ = iter.Pull2(a.client.ObserveLeader(ctx, c.Key))
+		fallthrough
+	case "wait_for_leader_change":
+		leader, err, _ := a.readLeader()
+		return encodeLeader(leader), err
 	default:
-		log.Fatalf("unknown operation %q", c.Operation)
+		return runManagementCommand(ctx, a.client, c)
 	}
 	return nil, err
 }
 
 func main() {
 	var a adapter
-	decoder, encoder := json.NewDecoder(os.Stdin), json.NewEncoder(os.Stdout)
 	for decoder.More() {
 		var c command
 		if err := decoder.Decode(&c); err != nil {
