@@ -28,7 +28,18 @@ The start then waits for the archiver, as a snapshot does. The exemption is remo
 | The deletion of a replica | Confirmed by rule 4 |
 | A forced recovery | The floor rises to the new generation |
 | The last batch held a deletion's reset, and the state is already empty | The log has a gap to its state, which is damage: rule 4 applies to the whole store |
-| A partition without a stored floor | Deleted, as by a snapshot: feature level 2 cannot store records before a gap |
+| A partition without a stored floor | Kept, see below |
+
+## Feature level 2
+
+The first fix left level 2 out, on the belief that its formats cannot hold records before a gap. They can: 0.2.0 keeps such ranges after the loss of an archive file, and ignores the manifest's extension. Only two things were missing.
+
+| Obstacle | Solution |
+| --- | --- |
+| On a full disk `keepHistory` writes a trim entry, which 0.2.0 cannot read | `keepLevel2History` gives the records up without one |
+| `ChangelessRuns` is empty without a floor, so a lost batch that starts an epoch left no proof | `EpochEnds`, in the stored header row only. In the replicated header it would break the digests and snapshots of a mixed cluster |
+
+A node that goes back to 0.2.0 before the next manifest replays the reset by that release's rule, and deletes the range as 0.2.0 would have.
 
 ## Seed 18504302
 

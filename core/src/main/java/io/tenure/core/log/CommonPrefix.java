@@ -34,11 +34,7 @@ final class CommonPrefix {
    */
   static void keepRecords(
       LogStore store, PartitionState state, RecoveredLog stored, Runnable onDone) {
-    if (state.getHistoryFloor() == 0) {
-      onDone.run(); // Feature level 2 cannot store records before a gap.
-    } else {
-      new CommonPrefix(store, state, stored, onDone).searchBackward(stored.lastIndex());
-    }
+    new CommonPrefix(store, state, stored, onDone).searchBackward(stored.lastIndex());
   }
 
   private void searchBackward(long maxIndex) {
@@ -51,7 +47,11 @@ final class CommonPrefix {
     for (LogRecord record : records.reversed()) {
       if (state.includesPosition(record.getPosition())) {
         store.markCommitted(stored.partition(), record.getIndex());
-        store.keepHistory(stored.partition(), record.getIndex(), onDone);
+        if (state.getHistoryFloor() == 0) {
+          store.keepLevel2History(stored.partition(), record.getIndex(), onDone);
+        } else {
+          store.keepHistory(stored.partition(), record.getIndex(), onDone);
+        }
         return;
       }
       if (record.getIndex() <= stored.commitIndex()) {

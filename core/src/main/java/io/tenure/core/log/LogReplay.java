@@ -40,6 +40,7 @@ public final class LogReplay {
         .getRecoveredLogs()
         .forEach(stored -> replay.waitingLogs.put(stored.partition(), stored));
     logs.getStore().getRecoveredLogs().forEach(replay::releaseCheckpointedRecords);
+    logs.getStore().getRecoveredLogs().forEach(replay::ignoreSharedClockTimestamps);
     for (int i = 0; i < CONCURRENT_PARTITIONS; i++) {
       loop.execute(replay::startNextPartition);
     }
@@ -54,6 +55,13 @@ public final class LogReplay {
     long appliedIndex = logs.getLog(stored.partition()).getAppliedIndex();
     logs.getStore()
         .markCheckpointed(stored.partition(), Math.min(appliedIndex, stored.commitIndex()));
+  }
+
+  /** The journal does not show which records were a learner's backlog. */
+  private void ignoreSharedClockTimestamps(RecoveredLog stored) {
+    if (!logs.getLog(stored.partition()).getAges().isStarted()) {
+      logs.getStore().ignoreTimestamps(stored.partition(), 1);
+    }
   }
 
   private void startNextPartition() {

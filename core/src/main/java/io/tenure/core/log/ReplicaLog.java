@@ -226,12 +226,26 @@ public final class ReplicaLog {
     return position.index() <= commitIndex || hasRecordAt(position);
   }
 
+  /** Appends a record that may have just been created. */
   public void appendRecord(LogRecord record) {
+    appendRecord(record, /* committed= */ false);
+  }
+
+  /**
+   * Appends {@code record}. On the shared clock, a primary that was frozen gives it too early a
+   * timestamp, so retention trusts only those of a learner's backlog.
+   *
+   * @param committed whether the partition had committed it before it was sent to this replica
+   */
+  public void appendRecord(LogRecord record, boolean committed) {
     addToTail(record);
     if (record.getKind() == LogRecord.Kind.AGES_START) {
       ages.startAges(record.getIndex(), record.getTimeMicros(), logs.getNanos());
     }
     logs.trackSync(this, record, store.append(partition, record));
+    if (!committed && !ages.isStarted()) {
+      store.ignoreTimestamps(partition, record.getIndex());
+    }
   }
 
   /**

@@ -210,7 +210,7 @@ public final class Secondary {
     long lastIndexBefore = log.getLastIndex();
     for (LogRecord record : records) {
       if (record.getIndex() > lastIndexBefore) {
-        log.appendRecord(record);
+        log.appendRecord(record, record.getIndex() <= append.commitIndex());
       }
     }
     getTimeExchange().finishRecords(append, matchedIndex);

@@ -35,6 +35,13 @@ public interface LogStore {
    */
   long append(int partition, LogRecord record);
 
+  /**
+   * Makes retention ignore the timestamps of the appended records from {@code fromIndex} on, which
+   * may be too early. Those that are not archived yet count as created when they are. It is not
+   * stored.
+   */
+  void ignoreTimestamps(int partition, long fromIndex);
+
   /** Removes the uncommitted records at and above {@code fromIndex}. */
   void truncate(int partition, long fromIndex);
 
@@ -53,6 +60,12 @@ public interface LogStore {
    * @param onDurable runs once this and every earlier change is durable
    */
   void keepHistory(int partition, long toIndex, Runnable onDurable);
+
+  /**
+   * Like {@link #keepHistory}, in the formats of release 0.2.0: a shortage of space writes no trim
+   * entry to the journal.
+   */
+  void keepLevel2History(int partition, long toIndex, Runnable onDurable);
 
   /**
    * Raises the trim mark past the committed records, which are about to be deleted for space. It

@@ -76,6 +76,7 @@ final class Archiver {
       long resetCount,
       long chainLocation,
       long nowMicros,
+      int datedCount,
       RecordLocations records) {}
 
   /** The files that a job has written, and each partition's blocks in the order of the files. */
@@ -190,6 +191,7 @@ final class Archiver {
                     log.resetCount,
                     log.archiveIndex.getChainLocation(),
                     log.getTimeMicros(context.loop().getNanos()),
+                    log.countDatedRecords(),
                     log.journalRecords.copyRange(0, count)));
           }
         },
@@ -232,6 +234,7 @@ final class Archiver {
                     part.resetCount,
                     part.chainLocation,
                     part.nowMicros,
+                    part.datedCount,
                     part.records.getCount(),
                     index -> segmentContent.openRecord(part.records, index)))
         .toList();
@@ -294,6 +297,7 @@ final class Archiver {
         chunk.log().resetCount,
         ArchiveBlock.NO_LOCATION,
         chunk.log().getTimeMicros(context.loop().getNanos()),
+        /* datedCount= */ chunk.records().size(),
         chunk.records().size(),
         index -> new ByteReader(chunk.records().get(index).getBytes()));
   }

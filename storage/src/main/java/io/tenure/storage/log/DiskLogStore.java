@@ -154,6 +154,11 @@ public final class DiskLogStore implements LogStore, Closeable {
   }
 
   @Override
+  public void ignoreTimestamps(int partition, long fromIndex) {
+    table.getLog(partition).ignoreTimestamps(fromIndex);
+  }
+
+  @Override
   public void truncate(int partition, long fromIndex) {
     PartitionLog log = table.getLog(partition);
     Invariants.checkInvariant(
@@ -183,6 +188,15 @@ public final class DiskLogStore implements LogStore, Closeable {
 
   @Override
   public void keepHistory(int partition, long toIndex, Runnable onDurable) {
+    addKeepRequest(partition, toIndex, /* storesTrim= */ true, onDurable);
+  }
+
+  @Override
+  public void keepLevel2History(int partition, long toIndex, Runnable onDurable) {
+    addKeepRequest(partition, toIndex, /* storesTrim= */ false, onDurable);
+  }
+
+  private void addKeepRequest(int partition, long toIndex, boolean storesTrim, Runnable onDurable) {
     PartitionLog log = table.getLog(partition);
     Invariants.checkInvariant(
         toIndex <= log.commitIndex,
@@ -190,7 +204,8 @@ public final class DiskLogStore implements LogStore, Closeable {
         partition,
         toIndex,
         log.commitIndex);
-    keepRequests.addRequest(log, toIndex < getFirstIntactIndex(partition) ? 0 : toIndex, onDurable);
+    keepRequests.addRequest(
+        log, toIndex < getFirstIntactIndex(partition) ? 0 : toIndex, storesTrim, onDurable);
     archiver.startNextJob();
   }
 

@@ -9,7 +9,7 @@ import java.util.List;
  * gap, so a call waits until its log's records have left the journal. Used on the event loop.
  */
 final class KeepRequests {
-  private record Request(PartitionLog log, long toIndex, Runnable onDurable) {
+  private record Request(PartitionLog log, long toIndex, boolean storesTrim, Runnable onDurable) {
     boolean awaitsArchive() {
       return toIndex > 0 && log.journalRecords.getCount() > 0;
     }
@@ -24,12 +24,12 @@ final class KeepRequests {
     this.space = space;
   }
 
-  void addRequest(PartitionLog log, long toIndex, Runnable onDurable) {
+  void addRequest(PartitionLog log, long toIndex, boolean storesTrim, Runnable onDurable) {
     if (toIndex == 0 && log.keptIndex == 0) {
       journal.requestSync(onDurable);
       return;
     }
-    Request request = new Request(log, toIndex, onDurable);
+    Request request = new Request(log, toIndex, storesTrim, onDurable);
     requests.add(request);
     trimIfShortOfSpace();
     if (requests.contains(request) && request.awaitsArchive()) {
@@ -53,7 +53,9 @@ final class KeepRequests {
     for (Request request : List.copyOf(requests)) {
       if (request.log.keptIndex == 0) {
         requests.remove(request);
-        trimRecords(request.log, request.toIndex);
+        if (request.storesTrim) {
+          trimRecords(request.log, request.toIndex);
+        }
         journal.requestSync(request.onDurable);
       }
     }

@@ -64,6 +64,11 @@ final class PartitionLog {
   /** The part of {@link #damagedIndex} that cannot be repaired and will be dropped, or 0. */
   long lostIndex;
 
+  /** The range of the records whose timestamps retention ignores. Not stored. */
+  private long firstUndatedIndex;
+
+  private long lastUndatedIndex;
+
   long archivedIndex;
   long commitIndex;
   long checkpointedIndex;
@@ -107,6 +112,21 @@ final class PartitionLog {
     keptIndex = 0;
     journalRecords.addRecord(position, record.getBytes());
     journalGaps.addRecord(record.getPreviousIndex(), record.getIndex());
+  }
+
+  /** Implements {@link LogStore#ignoreTimestamps}. */
+  void ignoreTimestamps(long fromIndex) {
+    firstUndatedIndex =
+        lastUndatedIndex > archivedIndex ? Math.min(firstUndatedIndex, fromIndex) : fromIndex;
+    lastUndatedIndex = getLastIndex();
+  }
+
+  /** Returns how many of {@link #journalRecords} precede the first whose timestamp is ignored. */
+  int countDatedRecords() {
+    if (lastUndatedIndex <= archivedIndex) {
+      return journalRecords.getCount();
+    }
+    return firstUndatedIndex <= archivedIndex ? 0 : toJournalIndex(firstUndatedIndex);
   }
 
   /** Implements {@link LogStore#countRecords}. */
@@ -177,6 +197,8 @@ final class PartitionLog {
     journalRecords.truncate(
         fromIndex <= archivedIndex ? 0 : toJournalIndex(Math.min(fromIndex, getLastIndex() + 1)));
     journalGaps.removeFrom(fromIndex);
+    lastUndatedIndex =
+        fromIndex > firstUndatedIndex ? Math.min(lastUndatedIndex, fromIndex - 1) : 0;
     archivedIndex = Math.min(archivedIndex, fromIndex - 1);
     archiveIndex.removeFrom(fromIndex);
     removalCount++;

@@ -9,9 +9,16 @@ import java.util.concurrent.TimeUnit;
  *
  * @param chainLocation the block to which the first block links
  * @param nowMicros the partition time, or {@link PartitionLog#UNKNOWN_TIME}
+ * @param datedCount the records from this offset on have the age 0, whatever their timestamps
  */
 record RecordRun(
-    int partition, long resetCount, long chainLocation, long nowMicros, int count, Source source) {
+    int partition,
+    long resetCount,
+    long chainLocation,
+    long nowMicros,
+    int datedCount,
+    int count,
+    Source source) {
   /** Supplies the encoded records. */
   interface Source {
     ByteReader openRecord(int offset);
@@ -19,7 +26,9 @@ record RecordRun(
 
   /** Returns the age of the record at {@code offset}, which is 0 without a partition time. */
   long getAgeNanos(int offset) {
-    return computeAgeNanos(nowMicros, LogRecord.decodeTimeMicros(source.openRecord(offset)));
+    return offset >= datedCount
+        ? 0
+        : computeAgeNanos(nowMicros, LogRecord.decodeTimeMicros(source.openRecord(offset)));
   }
 
   static long computeAgeNanos(long nowMicros, long recordMicros) {
@@ -48,6 +57,7 @@ record RecordRun(
         resetCount,
         fromOffset == 0 ? chainLocation : ArchiveBlock.NO_LOCATION,
         nowMicros,
+        datedCount - fromOffset,
         toOffset - fromOffset,
         offset -> source.openRecord(fromOffset + offset));
   }

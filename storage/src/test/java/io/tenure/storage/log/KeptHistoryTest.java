@@ -101,6 +101,21 @@ final class KeptHistoryTest {
     assertThat(node.store.getHistoryBounds(0).trimIndex()).isEqualTo(6);
   }
 
+  @Test
+  void writesNoTrimEntryAtFeatureLevel2() throws IOException {
+    node.settings.diskReserveBytes = 1 << 20;
+    node.openStore();
+    appendCommittedRecords(5);
+    node.machine.getDisk().setTotalBytes(node.machine.getDisk().getUsedBytes() + (1 << 20));
+    node.runForSeconds(2);
+
+    awaitCall(done -> node.store.keepLevel2History(0, 5, done));
+    node.openStore();
+    awaitCall(done -> node.store.reset(0, new LogPosition(0, 20), done));
+
+    assertThat(node.store.getHistoryBounds(0).trimIndex()).isOne();
+  }
+
   private void appendCommittedRecords(int count) {
     for (int i = 0; i < count; i++) {
       history.add(SimulatedStore.createRecord(history.size() + 1L, epoch, node.createBody(400)));

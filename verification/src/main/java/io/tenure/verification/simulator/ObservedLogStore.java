@@ -95,6 +95,16 @@ final class ObservedLogStore implements LogStore {
   }
 
   @Override
+  public void keepLevel2History(int partition, long toIndex, Runnable onDurable) {
+    store.keepLevel2History(partition, toIndex, onDurable);
+  }
+
+  @Override
+  public void ignoreTimestamps(int partition, long fromIndex) {
+    store.ignoreTimestamps(partition, fromIndex);
+  }
+
+  @Override
   public void markTrimmed(int partition) {
     store.markTrimmed(partition);
   }

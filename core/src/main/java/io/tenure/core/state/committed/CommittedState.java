@@ -1,6 +1,7 @@
 package io.tenure.core.state.committed;
 
 import io.tenure.core.admission.MemoryAccount;
+import io.tenure.core.state.format.EpochEnds;
 import io.tenure.core.state.format.Key;
 import io.tenure.core.state.format.Keyspace;
 import io.tenure.core.state.format.PartitionHeader;
@@ -100,6 +101,8 @@ public final class CommittedState {
     header.historyFloor = Math.max(header.historyFloor, record.findHistoryFloor());
     if (record.getKind() != LogRecord.Kind.EFFECTS && header.historyFloor > 0) {
       header.changelessRuns.addRecord(record, header.appliedPrimaryEpoch, header.historyFloor);
+    } else if (record.getPrimaryEpoch() != header.appliedPrimaryEpoch && header.appliedIndex > 0) {
+      header.epochEnds.addEnd(new LogPosition(header.appliedPrimaryEpoch, header.appliedIndex));
     }
     advancePosition(record.getPrimaryEpoch(), index, record.getTimeMicros());
     if (record.getKind() == LogRecord.Kind.AGES_START) {
@@ -125,6 +128,7 @@ public final class CommittedState {
 
     header.lockHoldoffEndMicros = lockHoldoffEndMicros;
     header.sealId = 0;
+    header.epochEnds = new EpochEnds();
     leases
         .listAttachedKeys()
         .forEach(key -> rows.commitRow(new Key(key), Row.createAbsent(position.index())));
@@ -204,7 +208,7 @@ public final class CommittedState {
   }
 
   public byte[] encodeHeaderRow() {
-    byte[] fields = header.toByteArray();
+    byte[] fields = header.toStoredBytes();
     return ByteBuffer.allocate(1 + fields.length).put(keyspace.number()).put(fields).array();
   }
 

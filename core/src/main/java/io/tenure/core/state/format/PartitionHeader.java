@@ -6,6 +6,7 @@ import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
 import io.tenure.runtime.Extensions;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The scalar part of a partition's committed state. */
 public final class PartitionHeader {
@@ -18,6 +19,7 @@ public final class PartitionHeader {
   private static final int AGES_INDEX_TAG = 1;
   private static final int HISTORY_FLOOR_TAG = 10;
   private static final int CHANGELESS_RUNS_TAG = 11;
+  private static final int EPOCH_ENDS_TAG = 12;
   private static final int SEAL_ID_TAG = 90;
   private static final int SITE_HOLDOFF_TAG = 91;
 
@@ -45,12 +47,25 @@ public final class PartitionHeader {
   /** Empty while {@link #historyFloor} is 0. */
   public ChangelessRuns changelessRuns = new ChangelessRuns();
 
+  /** Differs between replicas, so only {@link #toStoredBytes} includes it. */
+  public EpochEnds epochEnds = new EpochEnds();
+
   /** The id of the last applied record if that is a seal (S4), or 0. */
   public long sealId;
 
   public SiteHoldoff siteHoldoff = SiteHoldoff.NONE;
 
+  /** Returns the fields that are equal on all replicas. */
   public byte[] toByteArray() {
+    return encodeFields(null);
+  }
+
+  /** Returns all fields, for this replica's own store. */
+  public byte[] toStoredBytes() {
+    return encodeFields(epochEnds.isEmpty() ? null : epochEnds);
+  }
+
+  private byte[] encodeFields(@Nullable EpochEnds storedEnds) {
     ByteWriter writer = new ByteWriter();
     writer.writeVarLong(appliedPrimaryEpoch);
     writer.writeVarLong(appliedIndex);
@@ -69,6 +84,7 @@ public final class PartitionHeader {
         CHANGELESS_RUNS_TAG,
         changelessRuns.isEmpty() ? null : changelessRuns,
         ChangelessRuns::encode);
+    Extensions.writeValue(extensions, EPOCH_ENDS_TAG, storedEnds, EpochEnds::encode);
     Extensions.writeVarLong(extensions, SEAL_ID_TAG, sealId);
     Extensions.writeValue(
         extensions,
@@ -107,6 +123,9 @@ public final class PartitionHeader {
           Objects.requireNonNullElseGet(
               extensions.findValue(CHANGELESS_RUNS_TAG, ChangelessRuns::decode),
               ChangelessRuns::new);
+      epochEnds =
+          Objects.requireNonNullElseGet(
+              extensions.findValue(EPOCH_ENDS_TAG, EpochEnds::decode), EpochEnds::new);
     }
   }
 }

@@ -106,7 +106,8 @@ final class ReplicaState implements PartitionState {
   public boolean includesPosition(LogPosition position) {
     return position.primaryEpoch() == committed.header.appliedPrimaryEpoch
         ? position.index() <= committed.header.appliedIndex
-        : committed.header.changelessRuns.reachesPosition(position);
+        : committed.header.changelessRuns.reachesPosition(position)
+            || committed.header.epochEnds.reachesPosition(position);
   }
 
   @Override

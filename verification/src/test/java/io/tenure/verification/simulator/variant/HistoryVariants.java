@@ -54,7 +54,30 @@ final class HistoryVariants {
         new BrokenVariant(
                 "Start-up deletes the history of a log that is behind its state",
                 "verification.simulator.LostLastBatchTest.keepsLastCopyOfHistory")
-            .replaceSource("core.log.CommonPrefix", "state.getHistoryFloor() == 0", "true"),
+            .replaceSource(
+                "core.log.CommonPrefix", "state.includesPosition(record.getPosition())", "false"),
+        new BrokenVariant(
+                "Start-up deletes the history at feature level 2",
+                "verification.simulator.Level2LostLastBatchTest.keepsLastCopyOfHistory")
+            .replaceSource(
+                "core.log.CommonPrefix",
+                "store.keepLevel2History(stored.partition(), record.getIndex(), onDone);",
+                "onDone.run();"),
+        new BrokenVariant(
+                "State at feature level 2 knows no earlier epoch",
+                "verification.simulator.Level2LostLastBatchTest.keepsHistoryWhenLostRecordsStartAnEpoch")
+            .replaceSource("core.state.format.EpochEnds", "positions.add(position);", ""),
+        new BrokenVariant(
+                "Retention trusts the timestamp of a primary that was frozen",
+                "verification.simulator.RetentionAfterFreezeTest.keepsRecordForWholeRetention")
+            .replaceSource("core.log.ReplicaLog", "!committed && !ages.isStarted()", "false"),
+        new BrokenVariant(
+                "Retention trusts that timestamp after a restart",
+                "verification.simulator.RetentionAfterFreezeTest.keepsRecordForWholeRetentionThroughRestart")
+            .replaceSource(
+                "core.log.LogReplay",
+                "logs.getStore().ignoreTimestamps(stored.partition(), 1);",
+                ""),
         new BrokenVariant(
                 "Start-up keeps records that the state does not include",
                 "verification.simulator.scenario.BaseIndexRulesTest.keepsNoLostRecordWhenStartCompletesInstall")
