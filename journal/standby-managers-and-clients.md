@@ -51,3 +51,25 @@ Two `dev` clusters on loopback, with `factory` and 60 readers. The machine was s
 | The active site is killed, or frozen and resumed; promotion, failback, switchover | Exclusion, rising tokens, fenced writes and feed order held. `tenure check` knows no forced promotion, so it reports the lost tail and the ended leases as violations |
 
 A holdoff of under 30 s still makes an acquisition wait, and with it its client's later writes to that partition: 911 calls waited up to 11 s.
+
+## Revocations at both sites
+
+A token that was revoked at the active site worked again after a promotion, unless the operator had copied the file.
+
+| Option | Verdict |
+| --- | --- |
+| Each site adds what the other stores | No withdrawal could succeed: each site gets the entry back from the other |
+| Each site adds what the other's files list | It misses an entry whose only file is gone, and a new leader's list is empty until its nodes report |
+| Put the list in the source state | Up to 4 MB in a reply that is repeated every 250 ms, and must arrive within 2.5 s. A slow link would never recover |
+| **The stored list to the standby, the files' list to the active site, in pages** | Chosen. No entry returns to its origin. Only an entry that leaves a stored list counts as withdrawn |
+
+A switchover during a withdrawal, or a new leader at the standby, can keep an entry. That is the safe direction.
+
+## A consumer's cursor after a forced promotion
+
+A consumer gets `CURSOR_EXPIRED` if its copied commit has passed a lost record. That was reported as a wrong answer, and is kept.
+The consumer may have acted on a change that no longer exists, and S9 refuses every such cursor. Making the commit depend on the records that it passes (S2), or moving the cursor back to the recovery point, would remove the error only by hiding that from the consumer.
+
+## The printed holdoff
+
+While grants were withheld, a primary reported the site's holdoff, although its record already had the longer period of an old lease. It now reports the longer one. `--holders-stopped` printed the old time too, because the reports precede it.

@@ -203,7 +203,7 @@ public final class SiteService {
         .setServing(primary.isServing())
         .setHoldoffRemainingMillis(
             holdoff.isWithheld()
-                ? context.getSite().holdoffMillis()
+                ? Math.max(context.getSite().holdoffMillis(), holdoff.maxPeriodMillis())
                 : Math.max(0, Math.ceilDiv(holdoff.endMicros() - primary.getTimeMicros(), 1000)))
         .build();
   }

@@ -7,6 +7,8 @@ import io.tenure.core.manager.cluster.SiteRecords;
 import io.tenure.core.manager.link.SiteRelay;
 import io.tenure.core.manager.proto.AdminReply;
 import io.tenure.core.manager.proto.AdminRequest;
+import io.tenure.core.manager.proto.Revocations;
+import io.tenure.core.manager.proto.ServerReport;
 import io.tenure.core.manager.proto.SiteReport;
 import io.tenure.core.manager.proto.SiteRequest;
 import io.tenure.core.manager.proto.SiteStatus;
@@ -39,6 +41,9 @@ final class ModelSite {
   /** The site whose seals this one copies. */
   ModelSite peer;
 
+  /** What the managers last told the last node to enforce. */
+  Revocations revocations = Revocations.getDefaultInstance();
+
   boolean seals = true;
   boolean copiesSeals = true;
   boolean completesClosure = true;
@@ -65,6 +70,13 @@ final class ModelSite {
       }
       node.process.getEventLoop().execute(() -> reportPeriodically(node));
     }
+    nodes.getLast().link.setRevocationListener(list -> revocations = list);
+  }
+
+  /** Sets the access file of the first node, until it restarts. */
+  void setRevocationFile(Revocations list) {
+    ServerReport report = ServerReport.newBuilder().setRevocations(list).build();
+    nodes.getFirst().link.setReportSupplier(() -> report);
   }
 
   void stopNodes() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tenure.core.manager.cluster.ClusterStateMachine;
 import io.tenure.core.manager.proto.AdminRequest;
+import io.tenure.core.manager.proto.Revocations;
 import io.tenure.core.manager.proto.SiteRequest;
 import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.protocol.map.RecoveryPoint;
@@ -11,7 +12,9 @@ import io.tenure.protocol.map.SiteRole;
 import io.tenure.protocol.map.SiteState;
 import io.tenure.simulation.Simulation;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Tests the managers of two sites together, on a simulated network and with model nodes. */
@@ -49,6 +52,74 @@ final class SitePairTest {
     assertThat(west.getConfigs())
         .allMatch(config -> SiteState.getTermOf(config.primaryEpoch()) == 1);
     assertThat(SiteState.getTermOf(west.getMap().getVersion())).isEqualTo(1);
+  }
+
+  @Test
+  void enforcesRevocationOfEitherSiteAtBothUntilItIsWithdrawn() {
+    Revocations eastList = createRevocations("e", 1);
+    Revocations westList = createRevocations("f", 1);
+    east.setRevocationFile(eastList);
+    west.setRevocationFile(westList);
+    simulation.runFor(Duration.ofSeconds(3));
+    assertThat(List.of(east, west))
+        .allSatisfy(
+            site -> assertThat(site.revocations.getTokenHashesList()).containsOnly("e0", "f0"));
+
+    east.setRevocationFile(Revocations.getDefaultInstance());
+    simulation.runFor(Duration.ofSeconds(3));
+    assertThat(List.of(east.revocations, west.revocations)).containsOnly(westList);
+
+    east.setRevocationFile(westList);
+    simulation.runFor(Duration.ofSeconds(3));
+    east.setRevocationFile(Revocations.getDefaultInstance());
+    simulation.runFor(Duration.ofSeconds(3));
+    assertThat(List.of(east.revocations, west.revocations)).containsOnly(westList);
+
+    west.setRevocationFile(Revocations.getDefaultInstance());
+    simulation.runFor(Duration.ofSeconds(3));
+    assertThat(List.of(east.revocations, west.revocations))
+        .containsOnly(Revocations.getDefaultInstance());
+  }
+
+  @Test
+  void keepsLongListOfActiveSiteThroughLeaderChangesAndForcedPromotion() {
+    Revocations list =
+        createRevocations("e", 1_201).toBuilder().addCertificateSerialNumbers("0a").build();
+    east.setRevocationFile(list);
+    simulation.runFor(Duration.ofSeconds(3));
+    for (ModelSite site : List.of(east, west)) {
+      site.group.leader.service.onLeadershipChanged(false);
+      site.group.electLeader(1);
+      simulation.runFor(Duration.ofSeconds(5));
+    }
+    cutSites();
+    west.runCommand(PROMOTE);
+    west.awaitRole(SiteRole.ACTIVE);
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(west.revocations).isEqualTo(list);
+  }
+
+  @Test
+  void keepsRevocationWhoseFileIsGoneThroughSwitchovers() {
+    Revocations list = createRevocations("e", 1);
+    east.setRevocationFile(list);
+    simulation.runFor(Duration.ofSeconds(3));
+    east.stopNodes();
+    east.startNodes();
+    simulation.runFor(Duration.ofSeconds(5));
+    for (ModelSite site : List.of(east, west)) {
+      site.runCommand(SWITCHOVER);
+      site.awaitPromotable();
+      simulation.runFor(Duration.ofSeconds(3));
+      assertThat(List.of(east.revocations, west.revocations)).containsOnly(list);
+    }
+  }
+
+  private static Revocations createRevocations(String prefix, int count) {
+    return Revocations.newBuilder()
+        .addAllTokenHashes(IntStream.range(0, count).mapToObj(index -> prefix + index).toList())
+        .build();
   }
 
   @Test

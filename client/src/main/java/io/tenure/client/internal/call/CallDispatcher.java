@@ -135,6 +135,9 @@ final class CallDispatcher implements ClientLoad {
     if (predecessor != null && hasOutdatedRoute(predecessor)) {
       rerouteCalls();
     }
+    if (predecessor != null && Call.isHoldoffRefusal(predecessor.lastRefusal)) {
+      loop.execute(() -> failIfInHoldoff(predecessor));
+    }
     long nowNanos = loop.getNanos();
     if (call.priority == Call.Priority.NORMAL && !tryMakeRoom(call, nowNanos)) {
       return;
@@ -150,6 +153,14 @@ final class CallDispatcher implements ClientLoad {
     }
     dispatchCall(call, nowNanos);
     monitor.scheduleTick();
+  }
+
+  /** An acquisition waits for the end of a holdoff only while no write waits for it (R22). */
+  private void failIfInHoldoff(Call call) {
+    Result.Failure refusal = call.lastRefusal;
+    if (call.successor != null && refusal != null && Call.isHoldoffRefusal(refusal)) {
+      failCall(call, refusal.code(), refusal.message());
+    }
   }
 
   /** Sheds old calls of an overloaded link, and returns false if it refuses {@code newCall}. */

@@ -162,6 +162,7 @@ final class ResponseHandler {
     // Retrying against a lasting refusal would only hold up the partition's later writes (R22).
     boolean lasting =
         (refusal.code() == ErrorCode.DISK_FULL && !retried)
+            || (Call.isHoldoffRefusal(refusal) && call.successor != null)
             || (refusal.code() == ErrorCode.UNAVAILABLE
                 && TimeUnit.MILLISECONDS.toNanos(refusal.retryDelayMillis())
                     > call.deadlineNanos - loop.getNanos());

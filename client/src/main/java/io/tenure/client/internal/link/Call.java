@@ -205,6 +205,13 @@ public final class Call {
     state = newState;
   }
 
+  /** Returns whether {@code refusal} states a delay because the partition grants no lock yet. */
+  public static boolean isHoldoffRefusal(Result.@Nullable Failure refusal) {
+    return refusal != null
+        && refusal.code() == ErrorCode.UNAVAILABLE
+        && refusal.retryDelayMillis() > 0;
+  }
+
   public boolean isRefusedForCapacity() {
     return lastRefusal != null
         && (lastRefusal.code() == ErrorCode.OVERLOADED

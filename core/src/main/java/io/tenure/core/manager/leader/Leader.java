@@ -103,6 +103,7 @@ public final class Leader {
             consensus,
             state,
             queue,
+            revocations,
             new SiteSurvey(consensus, settings, state, links));
     recovery =
         new PartitionRecovery(

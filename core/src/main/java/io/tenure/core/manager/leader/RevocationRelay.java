@@ -26,6 +26,9 @@ import org.slf4j.LoggerFactory;
  * <p>A file that lacks a revocation may be stale, also on all nodes. So one is withdrawn only after
  * a running node has seen it leave its file, and once no node's file lists it. Where a list is
  * full, one that some file lacks replaces one that every file lists.
+ *
+ * <p>The other site of a pair counts as one more file. A standby gets what the active site stores.
+ * The active site gets only what the standby's files list, so its own entries do not return to it.
  */
 final class RevocationRelay {
   private static final Logger logger = LoggerFactory.getLogger(RevocationRelay.class);
@@ -47,6 +50,11 @@ final class RevocationRelay {
   /** What has left the file of a running node, and has entered none since. */
   private Revocations removedFromFiles = NONE;
 
+  /** The union of this site's files. */
+  private Revocations fileList = NONE;
+
+  private Revocations peerList = NONE;
+  private boolean peerListStored;
   private boolean outdated;
   private boolean replacementDelayed;
   private boolean changePending;
@@ -77,6 +85,30 @@ final class RevocationRelay {
     }
     Revocations earlier =
         previous != null && previous.sender.equals(sender) ? previous.revocations : NONE;
+    recordChange(earlier, reported);
+  }
+
+  Revocations getFileList() {
+    return fileList;
+  }
+
+  /**
+   * Sets the other site's list.
+   *
+   * @param stored whether its managers store it. Only then does a missing entry show a withdrawal
+   */
+  void recordPeerList(Revocations list, boolean stored) {
+    if (!list.equals(peerList)) {
+      if (stored && peerListStored) {
+        recordChange(peerList, list);
+      }
+      outdated = true;
+    }
+    peerList = list;
+    peerListStored = stored;
+  }
+
+  private void recordChange(Revocations earlier, Revocations reported) {
     if (!earlier.equals(NONE) || !removedFromFiles.equals(NONE)) {
       removedFromFiles =
           computeDifference(
@@ -114,7 +146,8 @@ final class RevocationRelay {
         }
       }
     }
-    Revocations listed = distinctReports.stream().reduce(NONE, RevocationSets::computeUnion);
+    fileList = distinctReports.stream().reduce(NONE, RevocationSets::computeUnion);
+    Revocations listed = computeUnion(fileList, peerList);
     Revocations unlisted = reportMissing ? NONE : computeDifference(removedFromFiles, listed);
     Revocations withdrawn = limitAdditions(unlisted, NONE, MAX_STORED_COUNT);
     Revocations missing = computeDifference(listed, state.getRevocations());

@@ -8,6 +8,8 @@ import io.tenure.core.manager.cluster.SiteRecords;
 import io.tenure.core.manager.proto.AdminReply;
 import io.tenure.core.manager.proto.Change;
 import io.tenure.core.manager.proto.PartitionSiteReport;
+import io.tenure.core.manager.proto.RevocationPage;
+import io.tenure.core.manager.proto.Revocations;
 import io.tenure.core.manager.proto.SiteChange;
 import io.tenure.core.manager.proto.SiteExchange;
 import io.tenure.core.manager.proto.SiteExchangeReply;
@@ -49,6 +51,8 @@ final class SiteController {
   private final Consensus consensus;
   private final ClusterState state;
   private final ChangeQueue queue;
+  private final RevocationRelay revocations;
+  private final PeerRevocations peerRevocations = new PeerRevocations();
   private final SiteSurvey survey;
   private final SiteLink link;
   private final Deque<Runnable> waitingCommands = new ArrayDeque<>();
@@ -80,11 +84,13 @@ final class SiteController {
       Consensus consensus,
       ClusterState state,
       ChangeQueue queue,
+      RevocationRelay revocations,
       SiteSurvey survey) {
     this.loop = loop;
     this.consensus = consensus;
     this.state = state;
     this.queue = queue;
+    this.revocations = revocations;
     this.survey = survey;
     this.link = new SiteLink(loop, network, this::handleReply);
     replyNanos = loop.getNanos();
@@ -213,6 +219,10 @@ final class SiteController {
     if (stopped || (site.getVersion() == 0 && !peer.hasRecord())) {
       return;
     }
+    if (!SiteRecords.isAttached(site)) {
+      peerRevocations.clear();
+      revocations.recordPeerList(Revocations.getDefaultInstance(), /* stored= */ false);
+    }
     List<PartitionSiteReport> reports = survey.listReports();
     SiteSummary local = survey.createSummary(reports);
     if (!changePending) {
@@ -224,7 +234,12 @@ final class SiteController {
       nextPollNanos = loop.getNanos() + POLL_INTERVAL_NANOS;
       sentSummary = local;
       link.sendExchange(
-          site, SiteExchange.newBuilder().setSummary(local).setConfirms(needsConfirmation).build());
+          site,
+          SiteExchange.newBuilder()
+              .setSummary(local)
+              .setConfirms(needsConfirmation)
+              .setNextRevocations(peerRevocations.getNextPosition())
+              .build());
     }
   }
 
@@ -275,6 +290,15 @@ final class SiteController {
         && sender.getSourceHash() != survey.getSourceState().getHash()) {
       reply.setSource(survey.getSourceState());
     }
+    if (request.hasNextRevocations() && isAttachedPartner(sender)) {
+      RevocationPage page =
+          peerRevocations.findPage(
+              SiteRecords.isStandby(site) ? revocations.getFileList() : state.getRevocations(),
+              request.getNextRevocations());
+      if (page != null) {
+        reply.setRevocations(page);
+      }
+    }
     return AdminReply.newBuilder().setSiteExchange(reply).build();
   }
 
@@ -296,6 +320,17 @@ final class SiteController {
         && reply.getSource().getMapVersion() >= source.getMapVersion()) {
       source = reply.getSource();
     }
+    if (reply.hasRevocations() && isAttachedPartner(sender)) {
+      Revocations list = peerRevocations.addPage(reply.getRevocations());
+      if (list != null) {
+        revocations.recordPeerList(list, /* stored= */ !SiteRecords.isStandby(sender));
+      }
+    }
+  }
+
+  private boolean isAttachedPartner(SiteRecord sender) {
+    return SiteRecords.isAttached(state.getSite())
+        && SiteRecords.isPartner(state.getSite(), sender);
   }
 
   /**

@@ -108,6 +108,10 @@ final class SiteSurvey {
           .setMaxHoldoffRemainingMillis(
               Math.max(totals.getMaxHoldoffRemainingMillis(), report.getHoldoffRemainingMillis()));
     }
+    if (state.getSite().getForced() && state.getSite().getHoldoffMillis() == 0) {
+      // The reports can precede the confirmation that the holders are stopped.
+      totals.clearMaxHoldoffRemainingMillis();
+    }
     return totals.build();
   }
 

@@ -16,6 +16,8 @@ import io.tenure.client.consumer.ConsumerOptions;
 import io.tenure.client.consumer.Consumers;
 import io.tenure.client.consumer.FeedConsumer;
 import io.tenure.core.Counters;
+import io.tenure.core.manager.proto.AdminReply;
+import io.tenure.core.manager.proto.AdminRequest;
 import io.tenure.core.manager.proto.SiteRequest;
 import io.tenure.protocol.log.LogRecord;
 import io.tenure.protocol.map.SiteRole;
@@ -24,10 +26,14 @@ import io.tenure.verification.simulator.SimulatedServer;
 import io.tenure.verification.simulator.SitePair;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** S6, S7, S9 and S10: a forced promotion, and the failback after it. */
 class SitePromotionTest {
+  /** Until then, the managers take the old site for running. */
+  private static final Duration OLD_SITE_TIMEOUT = Duration.ofMillis(2_500);
+
   @Test
   void withholdsGrantsWhileOldSiteMayGrant() {
     SiteScenario sites = SiteScenario.startSites();
@@ -110,6 +116,67 @@ class SitePromotionTest {
 
     assertThat(sites.cluster.getNanos()).isGreaterThan(endNanos);
     assertThat(newLock.fencingToken()).isGreaterThan(oldLock.fencingToken());
+  }
+
+  @Test
+  void reportsHoldoffOfLeaseThatIsLongerThanTheLimit() {
+    SiteScenario sites = new SiteScenario(_ -> {});
+    sites.cluster.awaitResult(
+        sites.client.acquireLockAsync("lock", LockOptions.ttl(Duration.ofMinutes(10))));
+    sites.startStandby();
+    sites.pair.getActive().getServers().forEach(SimulatedServer::losePower);
+    sites.pair.promoteStandby();
+    sites.cluster.runFor(OLD_SITE_TIMEOUT);
+
+    assertThat(confirmStopped(sites, /* holdersStopped= */ false))
+        .isEqualTo(Duration.ofMinutes(10));
+    assertThat(confirmStopped(sites, /* holdersStopped= */ true)).isZero();
+  }
+
+  /** Returns the holdoff that the command prints. */
+  private static Duration confirmStopped(SiteScenario sites, boolean holdersStopped) {
+    AdminRequest request =
+        AdminRequest.newBuilder()
+            .setSite(SiteRequest.newBuilder().setConfirmStopped(holdersStopped))
+            .build();
+    AdminReply reply =
+        sites.cluster.awaitResult(sites.pair.getActive().getOperator().sendRequest(request));
+    assertThat(reply.getError().getMessage()).isEmpty();
+    return Duration.ofMillis(
+        reply.getSite().getLocal().getPartitions().getMaxHoldoffRemainingMillis());
+  }
+
+  @Test
+  void writesBehindSentAcquisitionAtTheEndOfTheHoldoff() {
+    assertPutPassesAcquisition(/* putDelayMillis= */ 0);
+  }
+
+  @Test
+  void writesBehindRefusedAcquisitionAtTheEndOfTheHoldoff() {
+    assertPutPassesAcquisition(/* putDelayMillis= */ 500);
+  }
+
+  private static void assertPutPassesAcquisition(int putDelayMillis) {
+    SiteScenario sites = SiteScenario.startSites();
+    sites.pair.getActive().getServers().forEach(SimulatedServer::losePower);
+    sites.pair.promoteStandby();
+    TenureClient client = sites.connectLocalClient(sites.pair.getActive());
+    sites.cluster.runFor(OLD_SITE_TIMEOUT);
+    confirmStopped(sites, /* holdersStopped= */ false);
+    sites.cluster.runFor(Duration.ofSeconds(1));
+
+    CompletableFuture<Lock> acquisition = sites.acquireLock(client, "lock");
+    sites.cluster.runFor(Duration.ofMillis(putDelayMillis));
+    CompletableFuture<Long> put = client.putAsync("{lock}key", "value");
+    sites.cluster.runFor(Duration.ofMillis(100));
+
+    assertThat(put).isCompleted();
+    assertThat(acquisition.exceptionNow())
+        .isInstanceOfSatisfying(
+            TenureException.class,
+            error -> assertThat(error.getCode()).isEqualTo(TenureException.Code.UNAVAILABLE));
+    // Without a later write, an acquisition waits for the end.
+    assertThat(sites.cluster.awaitResult(sites.acquireLock(client, "lock")).isHeld()).isTrue();
   }
 
   @Test

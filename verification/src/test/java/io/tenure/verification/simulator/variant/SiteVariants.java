@@ -19,6 +19,29 @@ final class SiteVariants {
   static List<BrokenVariant> listVariants() {
     return List.of(
         new BrokenVariant(
+                "The reported holdoff ignores longer leases",
+                "SitePromotionTest.reportsHoldoffOfLeaseThatIsLongerThanTheLimit")
+            .replaceSource("core.standby.SiteService", "holdoff.maxPeriodMillis()", "0"),
+        new BrokenVariant(
+                "Writes wait behind a sent acquisition in the holdoff",
+                "SitePromotionTest.writesBehindSentAcquisitionAtTheEndOfTheHoldoff")
+            .replaceSource(
+                "client.internal.call.ResponseHandler", "Call.isHoldoffRefusal(refusal)", "false"),
+        new BrokenVariant(
+                "Writes wait behind a refused acquisition in the holdoff",
+                "SitePromotionTest.writesBehindRefusedAcquisitionAtTheEndOfTheHoldoff")
+            .replaceSource(
+                "client.internal.call.CallDispatcher",
+                "loop.execute(() -> failIfInHoldoff(predecessor));",
+                ""),
+        new BrokenVariant(
+                "A site enforces only its own revocations",
+                "core.manager.SitePairTest.enforcesRevocationOfEitherSiteAtBothUntilItIsWithdrawn")
+            .replaceSource(
+                "core.manager.leader.RevocationRelay",
+                "computeUnion(fileList, peerList)",
+                "fileList"),
+        new BrokenVariant(
                 "A standby starts an epoch",
                 "SiteCopyTest.copiesEachRecordWithinTheLinkDelayAndOneTick")
             .replaceSource(PRIMARY, "replica.getSite().isStandby() ||", ""),
