@@ -51,4 +51,4 @@ The product was right. The recovered replica ended at index 8589934654, with a p
 | Seed | Cause |
 | --- | --- |
 | 15550586 | No amplification. A gateway was paused for the idle phase of 62 minutes, and then read that time's `FEED_CHANGES` frames of 3 bytes in one instant. `TrafficIsBounded` counts deliveries, not sends. It is unchanged |
-| 15513724 | Partition 2 had 909 records of up to 1 MiB and two in-sync replicas. Every 5.6 s the manager tried another spare, until all seven nodes were assigned and five of them learners. The first joined after about 350 s, and meanwhile each rotation moved a replica of another partition. Why the manager took the copy for a stall was not found, and it is not fixed |
+| 15513724 | Partition 2 had 909 records of up to 1 MiB and two in-sync replicas. Every 5.6 s the manager tried another spare, until all seven nodes were assigned and five of them learners. The first joined after about 350 s, and meanwhile each rotation moved a replica of another partition. [The manager took any long copy for a stall](long-copies.md) |

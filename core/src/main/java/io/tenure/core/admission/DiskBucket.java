@@ -1,9 +1,7 @@
 package io.tenure.core.admission;
 
-import io.tenure.protocol.log.LogRecord;
 import io.tenure.runtime.EventLoop;
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -47,10 +45,6 @@ public final class DiskBucket {
   public void chargeBytes(long byteCount, long nowNanos) {
     long startNanos = Math.clamp(nextReadNanos, nowNanos - BURST_NANOS, nowNanos + MAX_DEBT_NANOS);
     nextReadNanos = startNanos + (long) ((double) byteCount * nanosPerByte);
-  }
-
-  public void chargeRecords(List<LogRecord> records, long nowNanos) {
-    chargeBytes(records.stream().mapToLong(LogRecord::getSize).sum(), nowNanos);
   }
 
   /**

@@ -108,6 +108,11 @@ public interface ManagerLink {
 
     boolean isDiskNearlyFull();
 
+    /** Returns the partitions whose learners here have made progress since the last call. */
+    default List<Integer> takeAdvancedPartitions() {
+      return List.of();
+    }
+
     /** Returns the node's capacity and the sizes of its primaries, or null if it has no state. */
     default @Nullable SpaceReport createSpaceReport(IntPredicate isPrimary) {
       return null;

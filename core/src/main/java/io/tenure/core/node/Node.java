@@ -271,6 +271,11 @@ public final class Node {
     }
 
     @Override
+    public List<Integer> takeAdvancedPartitions() {
+      return services == null ? List.of() : services.replicas.takeAdvancedPartitions();
+    }
+
+    @Override
     public SpaceReport createSpaceReport(IntPredicate isPrimary) {
       return SpaceReports.createReport(logs, context.admission().memory().getRetained(), isPrimary);
     }

@@ -452,6 +452,10 @@ public final class Replicas implements CommittedLogs {
     return transfers.getHistory();
   }
 
+  List<Integer> takeAdvancedPartitions() {
+    return transfers.takeAdvancedPartitions();
+  }
+
   @Override
   public FeedNotice.GapState getGapState(int partition) {
     Replica replica = replicasByPartition[partition];

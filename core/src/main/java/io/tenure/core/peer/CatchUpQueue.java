@@ -19,6 +19,9 @@ final class CatchUpQueue {
   private final Set<FollowerStream> activeStreams = new LinkedHashSet<>();
   private final LinkedHashSet<FollowerStream> waitingStreams = new LinkedHashSet<>();
 
+  /** The waiting streams that precede all but the urgent ones. */
+  private final LinkedHashSet<FollowerStream> overdueStreams = new LinkedHashSet<>();
+
   CatchUpQueue(EventLoop loop, DiskBucket rebuildLimiter) {
     this.loop = loop;
     this.rebuildLimiter = rebuildLimiter;
@@ -30,22 +33,40 @@ final class CatchUpQueue {
     } else {
       waitingStreams.addLast(stream);
     }
+    if (stream.isReadOverdue()) {
+      overdueStreams.add(stream);
+    }
     startReads();
+  }
+
+  /** Starts no read, because the caller is appending a record. */
+  void prioritizeStream(FollowerStream stream) {
+    if (waitingStreams.contains(stream)) {
+      overdueStreams.add(stream);
+    }
   }
 
   /** Frees the stream's share of the window. */
   void removeStream(FollowerStream stream) {
     waitingStreams.remove(stream);
+    overdueStreams.remove(stream);
     activeStreams.remove(stream);
   }
 
   void startReads() {
-    while (!waitingStreams.isEmpty() && canStartRead(waitingStreams.getFirst())) {
+    while (!waitingStreams.isEmpty() && canStartRead(getNextStream())) {
       int streamCount = Math.min(MAX_ACTIVE_STREAMS, activeStreams.size() + waitingStreams.size());
-      FollowerStream stream = waitingStreams.removeFirst();
+      FollowerStream stream = getNextStream();
+      removeStream(stream);
       activeStreams.add(stream);
       stream.readStoredRecords(WINDOW_BYTES / streamCount);
     }
+  }
+
+  private FollowerStream getNextStream() {
+    return overdueStreams.isEmpty() || waitingStreams.getFirst().isUrgent()
+        ? waitingStreams.getFirst()
+        : overdueStreams.getFirst();
   }
 
   /** Urgent streams have their own slots, because a suspended learner never frees its slot. */
@@ -54,6 +75,6 @@ final class CatchUpQueue {
       return activeStreams.stream().filter(FollowerStream::isUrgent).count() < MAX_ACTIVE_STREAMS;
     }
     return activeStreams.size() < MAX_ACTIVE_STREAMS
-        && rebuildLimiter.getDelayNanos(loop.getNanos()) == 0;
+        && (stream.isReadOverdue() || rebuildLimiter.getDelayNanos(loop.getNanos()) == 0);
   }
 }

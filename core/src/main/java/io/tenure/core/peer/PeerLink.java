@@ -194,6 +194,11 @@ public final class PeerLink implements FollowerLink {
   }
 
   @Override
+  public void prioritizeRead(FollowerStream stream) {
+    catchUpQueue.prioritizeStream(stream);
+  }
+
+  @Override
   public void startWaitingReads() {
     catchUpQueue.startReads();
   }

@@ -161,6 +161,7 @@ final class FloorCopier implements HistoryCopier {
 
   @Override
   public void handleChunkStored(Member source) {
+    replica.getTransfer().recordHistoryChunk();
     searchedIndex = store.getFirstIndex(partition);
     exhaustedSources.clear();
     failureCount = 0;

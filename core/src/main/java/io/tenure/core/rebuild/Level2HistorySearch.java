@@ -184,6 +184,7 @@ final class Level2HistorySearch implements HistoryCopier {
 
   @Override
   public void handleChunkStored(Member source) {
+    replica.getTransfer().recordHistoryChunk();
     firstIndex = Math.min(firstIndex, store.getFirstIndex(partition));
     exhaustedSources.remove(source);
     if (store.getFirstIntactIndex(partition) < store.getFirstIndex(partition)) {

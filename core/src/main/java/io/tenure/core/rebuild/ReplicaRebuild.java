@@ -40,6 +40,7 @@ final class ReplicaRebuild implements ReplicaTransfer {
   private final ReplicaHistory history;
   private final FloorCopier floorCopier;
   private final TransferAdmission admission;
+  private final LearnerProgress progress;
 
   /** Null from feature level 3 on. */
   private @Nullable Level2HistorySearch level2Search;
@@ -68,6 +69,7 @@ final class ReplicaRebuild implements ReplicaTransfer {
     this.log = replica.getLog();
     this.lostRecords = new LostRecords(log, store, node.counters());
     this.history = history;
+    this.progress = new LearnerProgress(() -> transfers.markAdvanced(log.getPartition()));
     this.admission = new TransferAdmission(node.loop(), map, transfers, replica);
     this.floorCopier =
         new FloorCopier(
@@ -128,6 +130,25 @@ final class ReplicaRebuild implements ReplicaTransfer {
   @Override
   public boolean isHistoryIncomplete() {
     return getCopier().isDelayingJoin();
+  }
+
+  @Override
+  public void recordCatchUp(long missingCount) {
+    progress.recordMissingCount(missingCount);
+  }
+
+  @Override
+  public void recordHistoryChunk() {
+    progress.recordFirstIndex(store.getFirstIndex(log.getPartition()));
+  }
+
+  @Override
+  public void resetProgress() {
+    progress.reset();
+  }
+
+  void recordSnapshotBytes(long storedBytes) {
+    progress.recordSnapshotBytes(storedBytes);
   }
 
   @Override

@@ -28,6 +28,7 @@ final class SnapshotDownload extends Download {
   private final ByteWriter receivedRows = new ByteWriter();
   private PartitionState.@Nullable SnapshotSink sink;
   private boolean reserved;
+  private long storedBytes;
 
   SnapshotDownload(
       EventLoop loop,
@@ -113,6 +114,8 @@ final class SnapshotDownload extends Download {
 
   private void completeWrite(int byteCount) {
     admission.completeWrite(byteCount);
+    storedBytes += byteCount;
+    rebuild.recordSnapshotBytes(storedBytes);
     completeChunk();
   }
 

@@ -16,6 +16,7 @@ import io.tenure.protocol.map.NodeInfo;
 import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.runtime.Connection;
 import io.tenure.runtime.ConnectionHandler;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -46,6 +47,7 @@ public final class Transfers {
   private final HistoryService history;
   private final DownloadScheduler downloads = new DownloadScheduler();
   private final UploadQueue<UploadSession> uploads = new UploadQueue<>();
+  private final BitSet advancedPartitions = new BitSet();
   private long nextDiscardNanos = Long.MIN_VALUE;
   private SiteConnector activeSite = (_, _) -> null;
 
@@ -147,6 +149,17 @@ public final class Transfers {
     }
     nextDiscardNanos = node.loop().getNanos() + DISCARD_INTERVAL_NANOS;
     return true;
+  }
+
+  /** Returns the partitions whose learners have made progress since the last call. */
+  public List<Integer> takeAdvancedPartitions() {
+    List<Integer> partitions = advancedPartitions.stream().boxed().toList();
+    advancedPartitions.clear();
+    return partitions;
+  }
+
+  void markAdvanced(int partition) {
+    advancedPartitions.set(partition);
   }
 
   DownloadScheduler getDownloads() {

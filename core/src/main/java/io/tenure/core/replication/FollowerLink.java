@@ -67,6 +67,9 @@ public interface FollowerLink {
 
   void releaseReadWindow(FollowerStream stream);
 
+  /** Notes that the next read of {@code stream}, which may wait for the window, is overdue. */
+  void prioritizeRead(FollowerStream stream);
+
   /** Passes the released shares of the window on. */
   void startWaitingReads();
 

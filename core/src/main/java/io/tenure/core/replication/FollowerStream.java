@@ -32,6 +32,15 @@ public final class FollowerStream {
   /** A blocked partition sends a snapshot to a learner that lacks more records than this. */
   private static final long MAX_URGENT_CATCH_UP_RECORDS = 50_000;
 
+  /**
+   * A catch-up reads at least this many times the bytes that are appended meanwhile, even while
+   * other readers or learners use up {@code rebuild_bytes_per_second}.
+   */
+  private static final double MIN_CATCH_UP_FACTOR = 1.5;
+
+  /** Bounds the burst after a learner's pause. */
+  private static final long MAX_DEFICIT_BYTES = 16 << 20;
+
   private enum Mode {
     /** Not connected, or waiting until the follower has carried out an order. */
     WAITING,
@@ -64,6 +73,9 @@ public final class FollowerStream {
 
   private long syncedIndex;
   private long inFlightReadIndex = Long.MAX_VALUE;
+
+  /** By how much the reads of this catch-up are short of {@link #MIN_CATCH_UP_FACTOR}. */
+  private long deficitBytes;
 
   /**
    * The follower needs the records above this index, from the order of a snapshot until it has
@@ -136,6 +148,22 @@ public final class FollowerStream {
     Membership membership = primary.getMembership();
     return membership.isCommitBlockedOn(this)
         || (!link.isDiskNearlyFull() && membership.lacksDiskSpace(store.isNearlyFull()));
+  }
+
+  /** Returns whether the next read of the stored log must not wait for the rebuild limiter. */
+  public boolean isReadOverdue() {
+    return deficitBytes >= MAX_APPEND_BYTES;
+  }
+
+  /** Notes that the primary has appended a record of {@code byteCount} bytes. */
+  void countAppendedBytes(int byteCount) {
+    if (mode == Mode.READING || mode == Mode.READ_IN_FLIGHT) {
+      deficitBytes =
+          Math.min(deficitBytes + (long) (MIN_CATCH_UP_FACTOR * byteCount), MAX_DEFICIT_BYTES);
+      if (isReadOverdue()) {
+        link.prioritizeRead(this);
+      }
+    }
   }
 
   public boolean isDivergent() {
@@ -406,7 +434,9 @@ public final class FollowerStream {
       orderSnapshot();
       return;
     }
-    rebuildLimiter.chargeRecords(records, node.loop().getNanos());
+    long byteCount = records.stream().mapToLong(LogRecord::getSize).sum();
+    rebuildLimiter.chargeBytes(byteCount, node.loop().getNanos());
+    deficitBytes = Math.max(0, deficitBytes - byteCount);
     sendAppend(Append.Order.APPEND, records);
     inFlightReadIndex = sentPosition.index();
     mode = sentPosition.index() < log.getTailBaseIndex() ? Mode.READ_IN_FLIGHT : Mode.STREAMING;

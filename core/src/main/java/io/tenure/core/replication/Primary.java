@@ -445,6 +445,11 @@ public final class Primary implements PrimaryLog {
 
   private LogRecord replicateRecord(LogRecord record) {
     primaries.addUncommittedRecord(record.getSize(), membership.hasLearner());
+    if (membership.hasLearner()) {
+      for (FollowerStream stream : membership.getStreams()) {
+        stream.countAppendedBytes(record.getSize());
+      }
+    }
     if (!sendDeferred) {
       sendDeferred = true;
       primaries.deferSend(this);

@@ -39,6 +39,14 @@ public interface ReplicaTransfer {
 
   void cancelSnapshotDownload();
 
+  /** Notes that this learner has received records, and is {@code missingCount} indexes behind. */
+  void recordCatchUp(long missingCount);
+
+  void recordHistoryChunk();
+
+  /** Notes that commits wait for this replica, which ends its copy. */
+  void resetProgress();
+
   /**
    * Returns whether a nearly full disk takes {@code byteCount} more bytes of missed records instead
    * of a snapshot, and counts them against all partitions if so.

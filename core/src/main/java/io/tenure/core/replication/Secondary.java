@@ -74,6 +74,9 @@ public final class Secondary {
       replacementCount = 0;
     }
     listed = append.timeOrder() == Append.TimeOrder.RAISE;
+    if (listed) {
+      transfer.resetProgress();
+    }
     log.setApplyDeferred(listed);
     if (listed) {
       listedNanos = node.loop().getNanos();
@@ -217,6 +220,9 @@ public final class Secondary {
     appendTimeMicros = append.timeMicros();
     if (!listed) {
       log.markLearned();
+      if (endIndex > lastIndexBefore) {
+        transfer.recordCatchUp(Math.max(0, append.commitIndex() - endIndex));
+      }
     }
     log.advanceCommitIndex(Math.min(append.commitIndex(), endIndex));
     // A learner cannot join until it has answered a new commit index (R11).

@@ -1,6 +1,5 @@
 package io.tenure.verification.simulator;
 
-
 import io.tenure.core.Counters;
 import io.tenure.protocol.map.ClusterMode;
 import java.time.Duration;

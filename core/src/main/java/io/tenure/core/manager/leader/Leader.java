@@ -252,6 +252,7 @@ public final class Leader {
     if (heartbeat.hasSpace()) {
       planner.recordSpace(member, heartbeat.getSpace());
     }
+    planner.recordCopyProgress(member.nodeId(), heartbeat.getAdvancedPartitionsList());
     heartbeat.getProposalsList().forEach(proposal -> submitProposal(member, proposal));
     session.hasHeartbeat = true;
     session.diskNearlyFull = heartbeat.getDiskNearlyFull();

@@ -333,6 +333,7 @@ public final class NetworkManagerLink implements ManagerLink {
     if (incarnationSynced) {
       heartbeat.setCounterSequence(logStore.getSyncedCounter().sequence());
     }
+    heartbeat.addAllAdvancedPartitions(listener.takeAdvancedPartitions());
     suspects.forEach(suspect -> heartbeat.addSuspects(ManagerMessages.toMemberId(suspect)));
     if (unsentMeasurements != null) {
       heartbeat.setMeasurements(unsentMeasurements);

@@ -13,12 +13,14 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Finds the <em>stalled</em> nodes: those that join none of the in-sync sets that wait for them,
- * for example because their disk is stuck or full, or that keep failing before they have joined
- * all.
+ * Finds the <em>stalled</em> nodes: those that neither join nor get closer to any of the in-sync
+ * sets that wait for them, for example because their disk is stuck or full, or that keep failing
+ * before they have joined all.
  */
 final class JoinProgress {
-  /** How many rebuild delays a running node may take for its next join before it is replaced. */
+  /**
+   * How many rebuild delays a running node may take for its next progress before it is replaced.
+   */
   private static final long TIMEOUT_FACTOR = 5;
 
   /** Spans the planning rounds, however short {@code rebuild_delay} is. */
@@ -28,7 +30,7 @@ final class JoinProgress {
 
   private final ClusterState state;
 
-  /** For each node, since when a partition has waited for it without any join. */
+  /** For each node, since when a partition has waited for it without any progress. */
   private final long[] awaitedSinceNanos = new long[ClusterSettings.MAX_NODES];
 
   /** For each node, its first failure since it was last in sync wherever it is needed. */
@@ -88,6 +90,19 @@ final class JoinProgress {
   /** Returns whether the node is known never to have had a complete replica of the partition. */
   boolean isNewReplica(int partition, int nodeId) {
     return newReplicas.contains(new NewReplica(partition, nodeId));
+  }
+
+  /**
+   * A copy can take any time, and a further learner would share its source's bandwidth. A move's
+   * progress does not excuse a node that a partition with too few replicas waits for.
+   */
+  void recordCopyProgress(int nodeId, int partition) {
+    PartitionConfig config = state.findConfig(partition);
+    if (config != null
+        && !state.isHealthyInSync(config, nodeId)
+        && (!previousNeededNodeIds.get(nodeId) || lacksReplica(state, config))) {
+      recordProgress(nodeId);
+    }
   }
 
   private void recordProgress(int nodeId) {

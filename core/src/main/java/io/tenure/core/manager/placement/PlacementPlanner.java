@@ -119,6 +119,10 @@ public final class PlacementPlanner {
     spaceTable.recordReport(sender, report);
   }
 
+  public void recordCopyProgress(int nodeId, List<Integer> partitions) {
+    partitions.forEach(partition -> joinProgress.recordCopyProgress(nodeId, partition));
+  }
+
   /** Replaces the partitions whose snapshots do not fit on the node. */
   public void recordRefusals(int nodeId, List<Integer> partitions, long nowNanos) {
     spaceTable.recordRefusals(nodeId, partitions, nowNanos);

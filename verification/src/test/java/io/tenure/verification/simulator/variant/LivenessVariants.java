@@ -9,6 +9,25 @@ final class LivenessVariants {
   static List<BrokenVariant> listVariants() {
     return List.of(
         new BrokenVariant(
+                "A replay that advances counts as stalled",
+                "LongCatchUpTest.addsNoLearnerBesideOneThatReplaysTheLog")
+            .replaceSource(
+                "core.rebuild.ReplicaRebuild", "progress.recordMissingCount(missingCount);", ""),
+        new BrokenVariant(
+                "A snapshot that advances counts as stalled",
+                "LongCatchUpTest.addsNoLearnerBesideOneThatCopiesSnapshotAndHistory")
+            .replaceSource(
+                "core.rebuild.ReplicaRebuild", "progress.recordSnapshotBytes(storedBytes);", ""),
+        new BrokenVariant(
+                "A copy of the history that advances counts as stalled",
+                "LongCatchUpTest.addsNoLearnerBesideOneThatCopiesSnapshotAndHistory")
+            .replaceSource("core.rebuild.LearnerProgress", "firstIndex < minFirstIndex", "false"),
+        new BrokenVariant(
+                "A catch-up falls behind the writes",
+                "LongCatchUpTest.gainsOnWritesThatExceedTheRebuildRateBesideScans")
+            .replaceSource(
+                "core.replication.FollowerStream", "deficitBytes >= MAX_APPEND_BYTES", "false"),
+        new BrokenVariant(
                 "A partition whose nodes are all lost gets no new node",
                 "LostPartitionTest.recoversOnNewNodesAfterEveryAssignedNodeIsRemoved")
             .replaceSource(
