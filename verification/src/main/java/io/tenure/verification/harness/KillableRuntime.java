@@ -18,13 +18,16 @@ import java.util.random.RandomGenerator;
 /** One simulated process's share of a real event loop. Use it on that loop only. */
 final class KillableRuntime implements EventLoop, Network {
   private final NettyEventLoop loop;
+  private final Network network;
   private final Set<Connection> connections = Collections.newSetFromMap(new WeakHashMap<>());
   private final UnaryOperator<ConnectionHandler> handlerWrapper;
   private boolean killed;
 
-  KillableRuntime(NettyEventLoop loop, UnaryOperator<ConnectionHandler> handlerWrapper) {
+  KillableRuntime(
+      NettyEventLoop loop, Network network, UnaryOperator<ConnectionHandler> handlerWrapper) {
     this.handlerWrapper = handlerWrapper;
     this.loop = loop;
+    this.network = network;
   }
 
   /** Closes the process's connections, and drops its tasks and timers. */
@@ -65,7 +68,7 @@ final class KillableRuntime implements EventLoop, Network {
 
   @Override
   public Connection connect(Address address, ConnectionHandler handler) {
-    Connection connection = loop.getNetwork().connect(address, handlerWrapper.apply(handler));
+    Connection connection = network.connect(address, handlerWrapper.apply(handler));
     connections.add(connection);
     return connection;
   }

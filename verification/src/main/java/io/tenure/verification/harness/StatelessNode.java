@@ -9,6 +9,7 @@ import io.tenure.core.manager.NodeDescriptor;
 import io.tenure.core.manager.Proposal;
 import io.tenure.core.manager.link.NetworkManagerLink;
 import io.tenure.core.store.LogStore;
+import io.tenure.core.store.StoreCounter;
 import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.map.ClusterMap;
 import io.tenure.protocol.map.MapUpdate;
@@ -16,13 +17,18 @@ import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.NodeInfo;
 import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.runtime.Address;
+import io.tenure.runtime.HeartbeatThread;
+import io.tenure.runtime.Network;
 import io.tenure.transport.NettyEventLoop;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,14 +39,12 @@ import org.jspecify.annotations.Nullable;
 final class StatelessNode implements ManagerLink.Listener {
   private static final int ZONE_COUNT = 3;
 
-  /** The link only reads and saves the map version, which these nodes do not keep. */
-  private static final LogStore LOG_STORE =
-      (LogStore)
-          Proxy.newProxyInstance(
-              LogStore.class.getClassLoader(), new Class<?>[] {LogStore.class}, (_, _, _) -> 0L);
+  /** The journal counter of each node index, which outlives a process as its disk would. */
+  private static final Map<Integer, StoreCounter> COUNTERS = new ConcurrentHashMap<>();
 
   private final NettyEventLoop loop;
   private final KillableRuntime runtime;
+  private final KillableRuntime heartbeatRuntime;
   private final CompletableFuture<NetworkManagerLink> link;
   private final Map<Integer, PartitionConfig> assignedConfigs = new TreeMap<>();
   private ClusterMap map = new ClusterMap(1);
@@ -48,24 +52,48 @@ final class StatelessNode implements ManagerLink.Listener {
   private @Nullable Member suspect;
   private CompletableFuture<@Nullable Void> failover = new CompletableFuture<>();
 
-  StatelessNode(int index, NettyEventLoop loop, UUID clusterId, List<Address> managers) {
+  StatelessNode(
+      int index, NettyEventLoop loop, Network network, UUID clusterId, List<Address> managers) {
     this.loop = loop;
     String name = "node-" + index;
-    this.runtime = new KillableRuntime(loop, new MapFilter(name)::wrapHandler);
+    this.runtime = new KillableRuntime(loop, network, new MapFilter(name)::wrapHandler);
+    this.heartbeatRuntime = new KillableRuntime(loop, network, UnaryOperator.identity());
     NodeDescriptor descriptor =
         new NodeDescriptor(
             name, new Address(name, 7400), name, "zone-" + index % ZONE_COUNT, new UUID(0, index));
     NodeContext context =
         new NodeContext(
-            clusterId,
-            new NodeSettings(),
-            runtime,
-            runtime,
-            _ -> {
-              throw new UnsupportedOperationException("the manager link needs no worker");
-            },
-            new Counters());
-    link = loop.submit(() -> new NetworkManagerLink(context, LOG_STORE, managers, descriptor));
+                clusterId,
+                new NodeSettings(),
+                runtime,
+                runtime,
+                _ -> {
+                  throw new UnsupportedOperationException("the manager link needs no worker");
+                },
+                new Counters())
+            .withHeartbeatThread(new HeartbeatThread(heartbeatRuntime, heartbeatRuntime));
+    link =
+        loop.submit(
+            () -> new NetworkManagerLink(context, createLogStore(index), managers, descriptor));
+  }
+
+  /** Returns the part of a store that the link uses. It keeps no map version. */
+  private LogStore createLogStore(int index) {
+    InvocationHandler handler =
+        (_, method, arguments) ->
+            switch (method.getName()) {
+              case "getSyncedCounter" -> COUNTERS.getOrDefault(index, new StoreCounter(0, 0));
+              case "startIncarnation" ->
+                  COUNTERS.put(index, new StoreCounter((long) arguments[0], 1));
+              case "requestSync" -> {
+                runtime.execute((Runnable) arguments[0]);
+                yield 0L;
+              }
+              default -> 0L;
+            };
+    return (LogStore)
+        Proxy.newProxyInstance(
+            LogStore.class.getClassLoader(), new Class<?>[] {LogStore.class}, handler);
   }
 
   void start() {
@@ -74,6 +102,7 @@ final class StatelessNode implements ManagerLink.Listener {
 
   void kill() {
     loop.execute(runtime::kill);
+    loop.execute(heartbeatRuntime::kill);
   }
 
   Member getMember() {

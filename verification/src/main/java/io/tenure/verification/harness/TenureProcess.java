@@ -1,5 +1,6 @@
 package io.tenure.verification.harness;
 
+import io.tenure.cli.common.Libc;
 import io.tenure.cli.local.JavaCommand;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -47,6 +48,10 @@ final class TenureProcess implements AutoCloseable {
       report.addFailure(
           "a command exited with code %d; see %s".formatted(process.exitValue(), outputFile));
     }
+  }
+
+  void pause() {
+    Libc.sendSignal(process.pid(), Libc.SIGSTOP);
   }
 
   Duration getCpuTime() {
