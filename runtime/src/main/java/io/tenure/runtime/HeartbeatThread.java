@@ -1,8 +1,8 @@
 package io.tenure.runtime;
 
 /**
- * A second event loop of a node, which runs while the main one is busy. It has the same clock.
+ * A second event loop of a server, which runs while the main one is busy. It has the same clock.
  *
- * @param network opens connections on {@code loop}, with the node's credential
+ * @param network opens connections on {@code loop}, with the server's credential
  */
 public record HeartbeatThread(EventLoop loop, Network network) {}

@@ -7,7 +7,7 @@ import io.tenure.runtime.ByteWriter;
 import io.tenure.runtime.Message;
 
 /**
- * A frame of a node's heartbeat thread. That thread knows no replica, so the frame is never a
+ * A frame of a server's heartbeat thread. That thread knows no replica, so the frame is never a
  * confirmation or a lease (R8).
  *
  * @param busy whether the sender's event loop is late and makes progress. Otherwise the frame is a

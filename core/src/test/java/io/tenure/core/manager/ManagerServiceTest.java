@@ -20,11 +20,13 @@ import io.tenure.core.manager.proto.RevocationChange;
 import io.tenure.core.manager.proto.Revocations;
 import io.tenure.core.manager.proto.ServerReport;
 import io.tenure.core.manager.proto.StateSnapshot;
+import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.map.ClusterMap;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.NodeInfo;
 import io.tenure.protocol.map.PartitionConfig;
+import io.tenure.simulation.FrameFilter;
 import io.tenure.simulation.SimulatedMachine;
 import io.tenure.simulation.SimulatedProcess;
 import io.tenure.simulation.Simulation;
@@ -351,6 +353,61 @@ final class ManagerServiceTest {
         .isZero();
     nodeB.lastPosition = new LogPosition(1, 2);
     simulation.runUntil(() -> countPrimaries(getMap(), nodeB) == 12, Duration.ofMillis(100));
+  }
+
+  @Test
+  void attachesToNewLeaderWithoutHandshake() {
+    simulation.runFor(Duration.ofSeconds(70));
+    List<Integer> frameTypes = recordFrameTypes();
+
+    group.leader.process.pause();
+    group.electLeader(1);
+    nodeA.process.kill();
+    nodeB.reportSuspects(nodeA);
+    nodeC.reportSuspects(nodeA);
+
+    simulation.runUntil(
+        () -> countPrimaries(nodeC.map, nodeA) == 0, FAILOVER_TIMEOUT.multipliedBy(2));
+    assertThat(frameTypes).doesNotContain(FrameTypes.HELLO);
+  }
+
+  @Test
+  void keepsSessionsWithLateLeader() {
+    simulation.runFor(Duration.ofSeconds(12));
+    List<Integer> frameTypes = recordFrameTypes();
+
+    group.leader.process.pause();
+    simulation.runFor(Duration.ofMillis(520));
+    assertThat(nodes).noneMatch(node -> node.link.isAttached());
+    group.leader.process.resume();
+    simulation.runFor(Duration.ofSeconds(12));
+
+    assertThat(nodes).allMatch(node -> node.link.isAttached());
+    assertThat(frameTypes).doesNotContain(FrameTypes.HELLO);
+    assertThat(getMap().getVersion()).isEqualTo(initialVersion);
+  }
+
+  @Test
+  void reachesLeaderThroughSpareConnectionToFollower() {
+    simulation.runFor(Duration.ofSeconds(12));
+
+    simulation.getNetwork().blockLink(nodeA.machine, group.leader.process.getMachine());
+    simulation.runUntil(() -> !nodeA.link.isAttached(), Duration.ofMillis(600));
+    simulation.runUntil(nodeA.link::isAttached, Duration.ofMillis(300));
+
+    assertMapStaysAt(initialVersion);
+  }
+
+  private List<Integer> recordFrameTypes() {
+    List<Integer> frameTypes = new ArrayList<>();
+    simulation
+        .getNetwork()
+        .setFrameFilter(
+            frame -> {
+              frameTypes.add(frame.type());
+              return FrameFilter.Action.DELIVER;
+            });
+    return frameTypes;
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.tenure.server.process;
 import io.tenure.core.manager.leader.ManagerService;
 import io.tenure.core.manager.proto.ServerReport;
 import io.tenure.runtime.Directory;
+import io.tenure.runtime.HeartbeatThread;
 import io.tenure.runtime.Network;
 import io.tenure.runtime.Release;
 import io.tenure.server.raft.RaftManager;
@@ -100,6 +101,7 @@ public final class ManagerProcess extends ServerProcess {
       // A member that failed again at once would only disturb the group.
       RaftManager.checkDiskSpace(directory);
     }
+    HeartbeatThread heartbeatThread = runtime.startHeartbeatThread(findSecurity());
     ServerReport report =
         ServerReport.newBuilder()
             .setVersion(Release.VERSION)
@@ -110,6 +112,7 @@ public final class ManagerProcess extends ServerProcess {
             () -> {
               RaftManager raft = new RaftManager(loop, network, directory, config.settings());
               raft.setReportSupplier(() -> addSecurityStatus(report));
+              raft.setHeartbeatThread(heartbeatThread);
               resources.add(raft);
               ManagerService service = new ManagerService(loop, network, raft, config.settings());
               ServerSecurity security = findSecurity();

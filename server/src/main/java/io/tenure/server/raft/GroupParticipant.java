@@ -6,9 +6,11 @@ import io.tenure.core.manager.proto.ServerReport;
 import io.tenure.core.store.UnreadableDataException;
 import io.tenure.protocol.handshake.Acceptor;
 import io.tenure.protocol.map.ClusterMode;
+import io.tenure.protocol.map.Member;
 import io.tenure.runtime.Address;
 import io.tenure.runtime.Directory;
 import io.tenure.runtime.EventLoop;
+import io.tenure.runtime.HeartbeatThread;
 import io.tenure.runtime.MalformedDataException;
 import io.tenure.runtime.Network;
 import io.tenure.server.raft.PeerReports.MemberReport;
@@ -79,6 +81,7 @@ final class GroupParticipant implements RaftReplica.Listener {
   private @Nullable StartupRecovery recovery;
   private @Nullable RaftReplica replica;
   private @Nullable GroupSupervisor supervisor;
+  private @Nullable BusyHeartbeats heartbeats;
   private Set<Address> reportTargets = new LinkedHashSet<>();
   private long tickCount;
 
@@ -113,6 +116,11 @@ final class GroupParticipant implements RaftReplica.Listener {
     this.clusterListener = clusterListener;
     this.peers = new PeerReports(loop.getRandom().nextLong());
     this.links = new ManagerLinks(network, this::handleEnvelope, this::onConnectionRefused);
+    links.setBusyListener(this::handleBusyHeartbeat);
+  }
+
+  void setHeartbeatThread(HeartbeatThread thread) {
+    heartbeats = new BusyHeartbeats(loop, thread, getProcessId());
   }
 
   void start() throws IOException {
@@ -321,6 +329,7 @@ final class GroupParticipant implements RaftReplica.Listener {
     }
     links.closeIdleLinks();
     peers.expireReports();
+    updateHeartbeatTargets();
     advanceRecovery();
     endPreviewIfApplied();
     requestBroadcast();
@@ -335,6 +344,27 @@ final class GroupParticipant implements RaftReplica.Listener {
           peers.getReports().stream()
               .map(entry -> entry.member().address() + " " + entry.report().getPhase())
               .toList());
+    }
+  }
+
+  private void updateHeartbeatTargets() {
+    if (heartbeats == null) {
+      return;
+    }
+    List<Address> addresses = replica == null ? List.of() : getManagerAddresses();
+    heartbeats.retainTargets(addresses);
+    for (MemberReport entry : peers.getReports()) {
+      if (entry.report().getAcceptsHeartbeats() && addresses.contains(entry.member().address())) {
+        heartbeats.addTarget(entry.member().address());
+      }
+    }
+  }
+
+  /** The report shows that the process has neither stepped down nor lost its leader. */
+  private void handleBusyHeartbeat(Member sender) {
+    MemberReport entry = peers.recordBusyHeartbeat(sender);
+    if (replica != null && entry != null && entry.report().hasLeader()) {
+      replica.extendTimeout(entry.member(), GroupMember.decode(entry.report().getLeader()));
     }
   }
 
@@ -640,6 +670,7 @@ final class GroupParticipant implements RaftReplica.Listener {
             .setVersion(reportSupplier.get().getVersion())
             .setReusesNodeIds(true)
             .setSupportsSites(true)
+            .setAcceptsHeartbeats(true)
             .setFenceTerm(recovery == null ? 0 : recovery.getFenceTerm())
             .addAllLostMembers(recovery == null ? List.of() : recovery.getLostMembers());
     if (store != null && !closed) {

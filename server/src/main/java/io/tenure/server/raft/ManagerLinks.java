@@ -1,5 +1,6 @@
 package io.tenure.server.raft;
 
+import io.tenure.core.heartbeat.ThreadHeartbeat;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.Role;
 import io.tenure.protocol.handshake.Acceptor;
@@ -11,6 +12,7 @@ import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.CloseReason;
 import io.tenure.runtime.Connection;
 import io.tenure.runtime.ConnectionHandler;
+import io.tenure.runtime.MalformedDataException;
 import io.tenure.runtime.Network;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -37,11 +39,15 @@ final class ManagerLinks implements Acceptor.Service {
    */
   private static final int IDLE_TIMEOUT_TICKS = 30;
 
+  /** Exceeds the interval of a heartbeat thread's keepalives. */
+  private static final int HEARTBEAT_IDLE_TIMEOUT_TICKS = 200;
+
   private final Network network;
   private final Consumer<RaftProto.Envelope> receiver;
   private final Consumer<Address> refusalListener;
   private final Map<Address, OutboundLink> outboundLinks = new LinkedHashMap<>();
   private final Set<Link> openLinks = new LinkedHashSet<>();
+  private Consumer<Member> busyListener = _ -> {};
   private String lastRefusalMessage = "";
 
   ManagerLinks(
@@ -49,6 +55,11 @@ final class ManagerLinks implements Acceptor.Service {
     this.network = network;
     this.receiver = receiver;
     this.refusalListener = refusalListener;
+  }
+
+  /** Sets the receiver of {@link BusyHeartbeats}. */
+  void setBusyListener(Consumer<Member> busyListener) {
+    this.busyListener = busyListener;
   }
 
   /** Sends {@code envelope}, or drops it if the connection's queue is full. */
@@ -70,7 +81,8 @@ final class ManagerLinks implements Acceptor.Service {
   /** Counts one tick, and closes the connections that reached the idle timeout. */
   void closeIdleLinks() {
     for (Link link : List.copyOf(openLinks)) {
-      if (++link.idleTicks > IDLE_TIMEOUT_TICKS) {
+      if (++link.idleTicks
+          > (link instanceof HeartbeatLink ? HEARTBEAT_IDLE_TIMEOUT_TICKS : IDLE_TIMEOUT_TICKS)) {
         link.close();
       }
     }
@@ -82,7 +94,7 @@ final class ManagerLinks implements Acceptor.Service {
 
   @Override
   public ConnectionHandler acceptConnection(Connection connection, Hello hello) {
-    Link link = new InboundLink();
+    Link link = hello.sender().equals(Member.NONE) ? new InboundLink() : new HeartbeatLink();
     link.open(connection);
     return link;
   }
@@ -132,6 +144,23 @@ final class ManagerLinks implements Acceptor.Service {
         reverseLink.idleTicks = 0;
       }
       receiver.accept(envelope);
+    }
+  }
+
+  private final class HeartbeatLink extends Link {
+    @Override
+    public void onFrame(int type, ByteReader body) {
+      if (type != FrameTypes.THREAD_HEARTBEAT) {
+        throw new MalformedDataException(
+            "frame has type %d; expected type %d".formatted(type, FrameTypes.THREAD_HEARTBEAT));
+      }
+      ThreadHeartbeat heartbeat = ThreadHeartbeat.decode(body);
+      idleTicks = 0;
+      if (heartbeat.busy()) {
+        busyListener.accept(heartbeat.sender());
+      } else if (getConnection().isWritable()) {
+        getConnection().send(heartbeat);
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 package io.tenure.server.raft;
 
+import io.tenure.protocol.map.Member;
 import io.tenure.runtime.Address;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -58,6 +59,17 @@ final class PeerReports {
   void recordReport(GroupMember member, RaftProto.Report report) {
     Objects.requireNonNull(peersByAddress.get(member.address())).report =
         new MemberReport(member, report);
+  }
+
+  /** Keeps the last report of the busy process {@code sender} from expiring, and returns it. */
+  @Nullable MemberReport recordBusyHeartbeat(Member sender) {
+    for (Peer peer : peersByAddress.values()) {
+      if (BusyHeartbeats.createSender(peer.nonce.getProcessId()).equals(sender)) {
+        peer.idleTicks = 0;
+        return peer.report;
+      }
+    }
+    return null;
   }
 
   void recordRefusal(Address address) {

@@ -2,6 +2,7 @@ package io.tenure.server.raft;
 
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MapEntry;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.MessageOrBuilder;
 import com.google.protobuf.Parser;
@@ -39,7 +40,13 @@ record ProtobufFrame(int type, MessageLite content) implements Message {
           when constant.getType().findValueByNumber(constant.getNumber()) == null ->
           throw new MalformedDataException(
               "%s is %d, which is unknown".formatted(fieldName, constant.getNumber()));
-      case RaftProto.Member member -> GroupMember.decode(member);
+      case MapEntry<?, ?> _ -> {
+        return; // Settings are plain text.
+      }
+      case RaftProto.Member member -> {
+        GroupMember.decode(member);
+        return;
+      }
       case RaftProto.Replacement replacement -> {
         GroupMember.decodeAddress(replacement.getOldAddress());
         GroupMember.decodeAddress(replacement.getNewAddress());

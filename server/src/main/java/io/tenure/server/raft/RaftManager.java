@@ -11,6 +11,7 @@ import io.tenure.protocol.handshake.Hello;
 import io.tenure.runtime.Address;
 import io.tenure.runtime.Directory;
 import io.tenure.runtime.EventLoop;
+import io.tenure.runtime.HeartbeatThread;
 import io.tenure.runtime.Network;
 import java.io.Closeable;
 import java.io.IOException;
@@ -37,6 +38,7 @@ public final class RaftManager implements Consensus, Closeable {
   private final Duration recoveryTimeout;
   private final int snapshotInterval;
   private Supplier<ServerReport> reportSupplier = ServerReport::getDefaultInstance;
+  private @Nullable HeartbeatThread heartbeatThread;
   private @Nullable GroupParticipant participant;
   private @Nullable Closeable listener;
 
@@ -71,6 +73,11 @@ public final class RaftManager implements Consensus, Closeable {
     this.reportSupplier = reportSupplier;
   }
 
+  /** Sets the thread that tells the other managers when this one is busy, before the start. */
+  public void setHeartbeatThread(HeartbeatThread heartbeatThread) {
+    this.heartbeatThread = heartbeatThread;
+  }
+
   /**
    * Listens on {@code listenAddress} and reads the directory.
    *
@@ -95,6 +102,9 @@ public final class RaftManager implements Consensus, Closeable {
               acceptor.addService(Role.NODE, nodeService);
             });
     participant = newParticipant;
+    if (heartbeatThread != null) {
+      newParticipant.setHeartbeatThread(heartbeatThread);
+    }
     acceptor.addService(Role.MANAGER, newParticipant.getPeerService());
     acceptor.addService(
         Role.BOOTSTRAP,

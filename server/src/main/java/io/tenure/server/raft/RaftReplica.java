@@ -183,6 +183,23 @@ final class RaftReplica {
     }
   }
 
+  /**
+   * Counts the busy {@code member} as heard, if {@code memberLeader} is this replica's leader too.
+   */
+  void extendTimeout(GroupMember member, GroupMember memberLeader) {
+    if (!memberLeader.equals(state.leader())) {
+      return;
+    }
+    if (member.equals(memberLeader)) {
+      node.leaderHeartbeatReceived();
+    } else if (state.leaderState() != null) {
+      FollowerState follower = state.leaderState().getFollowerStateOrNull(member);
+      if (follower != null) {
+        follower.responseReceived(/* flowControlSequenceNumber= */ -1, scheduler.millis());
+      }
+    }
+  }
+
   void handleRpc(GroupMember sender, RaftProto.Rpc rpc) {
     if (rpc.getTerm() >= state.term() && rpc.hasAppend()) {
       store.checkLeaderPosition(sender, rpc.getAppend().getPreviousPosition());

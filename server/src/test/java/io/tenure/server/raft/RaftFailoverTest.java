@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tenure.server.raft.SimulatedGroup.Manager;
+import io.tenure.simulation.LoopStall;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -73,6 +76,32 @@ final class RaftFailoverTest {
     }
     group.awaitConvergence();
     assertThat(group.electionCount).isEqualTo(electionCount);
+  }
+
+  @Test
+  void keepsTheLeaderWhileItsEventLoopOrThoseOfItsFollowersAreBusy() {
+    SimulatedGroup group = SimulatedGroup.createBootstrapped(1, 5, 512);
+    group.simulation.runFor(ofSeconds(1));
+    int electionCount = group.electionCount;
+    for (List<Manager> busyManagers : List.of(List.of(group.awaitLeader()), group.getFollowers())) {
+      busyManagers.forEach(manager -> manager.process.setLoopStall(LoopStall.COMPUTING));
+      group.simulation.runFor(ofMillis(1200));
+      busyManagers.forEach(manager -> manager.process.setLoopStall(LoopStall.NONE));
+      group.simulation.runFor(ofSeconds(1));
+      group.commitCommands(1);
+      assertThat(group.electionCount).isEqualTo(electionCount);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"BLOCKED, 1500", "COMPUTING, 2500"})
+  void replacesALeaderWhoseEventLoopHangs(LoopStall stall, int timeoutMillis) {
+    SimulatedGroup group = SimulatedGroup.createBootstrapped(1, 5, 512);
+    group.simulation.runFor(ofSeconds(1));
+    List<Manager> followers = group.getFollowers();
+    group.awaitLeader().process.setLoopStall(stall);
+    group.simulation.runUntil(
+        () -> followers.stream().anyMatch(Manager::isLeader), ofMillis(timeoutMillis));
   }
 
   @Test

@@ -198,6 +198,7 @@ final class SimulatedGroup {
               faults.decorate(getDirectory()),
               settings,
               snapshotInterval);
+      raft.setHeartbeatThread(process.startHeartbeatThread());
       process
           .getEventLoop()
           .execute(

@@ -37,6 +37,7 @@ public final class SimulatedManager extends SimulatedServer {
     ManagerService service =
         new ManagerService(
             process.getEventLoop(), process.getNetwork(), newRaft, spec.managerSettings);
+    newRaft.setHeartbeatThread(process.startHeartbeatThread());
     raft = newRaft;
     leader = false;
     executeOnLoop(() -> newRaft.start(getAddress(), new ObservedStateMachine(service), service));

@@ -44,6 +44,11 @@ public final class Leader {
   private static final Logger logger = LoggerFactory.getLogger(Leader.class);
   private static final long TICK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+  /** A round of planning is followed by this many times its duration without one. */
+  private static final int PLAN_PAUSE_FACTOR = 9;
+
+  private static final long MAX_PLAN_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   /** One proposal for every partition must fit in a log entry. */
   private static final int MAX_PROPOSAL_BYTES = 384;
 
@@ -77,6 +82,7 @@ public final class Leader {
 
   private boolean evaluationDeferred;
   private boolean planPending;
+  private long nextPlanNanos = Long.MIN_VALUE;
   private boolean stopped;
 
   public Leader(
@@ -325,10 +331,16 @@ public final class Leader {
   }
 
   private void submitPlan() {
-    if (planPending || (state.isPlaced() && links.isInGracePeriod() && hasUnlinkedUpNode())) {
+    long startNanos = loop.getNanos();
+    if (planPending
+        || startNanos < nextPlanNanos
+        || (state.isPlaced() && links.isInGracePeriod() && hasUnlinkedUpNode())) {
       return;
     }
-    List<Change> changes = planner.planChanges(health.getCondition(), loop.getNanos());
+    List<Change> changes = planner.planChanges(health.getCondition(), startNanos);
+    long endNanos = loop.getNanos();
+    nextPlanNanos =
+        endNanos + Math.min(PLAN_PAUSE_FACTOR * (endNanos - startNanos), MAX_PLAN_PAUSE_NANOS);
     if (!changes.isEmpty()) {
       planPending = true;
       queue.submitChanges(changes, _ -> planPending = false);

@@ -11,6 +11,7 @@ import io.tenure.runtime.CloseReason;
 import io.tenure.runtime.Connection;
 import io.tenure.runtime.ConnectionHandler;
 import io.tenure.runtime.EventLoop;
+import io.tenure.runtime.GrowingTimeout;
 import io.tenure.runtime.Message;
 import io.tenure.runtime.Network;
 import java.util.Objects;
@@ -22,19 +23,21 @@ import org.jspecify.annotations.Nullable;
  * Connects a node to the leader through this follower, when the node's own link to the leader is
  * broken.
  *
- * <p>A node closes its connections to followers as soon as it finds the leader, so one that stays
- * open shows that it cannot. The node and the leader need not know of the relay.
+ * <p>A node that finds the leader closes its connections to followers, or marks them as spares. A
+ * search that outlasts a check interval under one leader therefore shows that it cannot. The leader
+ * need not know of the relay.
  */
 final class LeaderRelay {
   private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long ATTEMPT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   /** The follower's own session with the node. */
   interface LocalSession {
-    /** Returns whether the session is open and this manager does not lead. */
+    /** Returns whether the session is open, its node searches, and this manager does not lead. */
     boolean isWaitingForLeader();
 
-    /** Forgets the session without closing its connection. */
+    /** Announces the relay, and forgets the session without closing its connection. */
     void detachConnection();
   }
 
@@ -58,6 +61,13 @@ final class LeaderRelay {
   private final LocalSession session;
   private @Nullable Connection leaderConnection;
   private @Nullable Address leaderAddress;
+  private final GrowingTimeout attemptTimeout = new GrowingTimeout();
+
+  /** The leader when the pending check was scheduled. */
+  private @Nullable Address observedLeaderAddress;
+
+  private boolean checkScheduled;
+  private long attemptStartNanos;
   private long lastFrameNanos;
   private boolean relaying;
 
@@ -77,10 +87,15 @@ final class LeaderRelay {
   }
 
   void scheduleCheck() {
-    loop.schedule(CHECK_INTERVAL_NANOS, this::checkConnections);
+    if (!checkScheduled) {
+      checkScheduled = true;
+      observedLeaderAddress = consensus.getLeaderAddress();
+      loop.schedule(CHECK_INTERVAL_NANOS, this::checkConnections);
+    }
   }
 
   private void checkConnections() {
+    checkScheduled = false;
     if (relaying
         ? loop.getNanos() - lastFrameNanos > IDLE_TIMEOUT_NANOS
         : !session.isWaitingForLeader()) {
@@ -88,8 +103,14 @@ final class LeaderRelay {
       return;
     }
     Address address = consensus.getLeaderAddress();
-    if (!relaying && address != null && !address.equals(leaderAddress)) {
+    if (!relaying
+        && address != null
+        && address.equals(observedLeaderAddress)
+        && (!address.equals(leaderAddress)
+            || attemptTimeout.checkExpiry(
+                loop.getNanos() - attemptStartNanos, ATTEMPT_TIMEOUT_NANOS))) {
       closeRelay();
+      attemptStartNanos = loop.getNanos();
       leaderAddress = address;
       leaderConnection = network.connect(address, createHandler(this::handleLeaderFrame));
       leaderConnection.send(hello);
@@ -110,12 +131,8 @@ final class LeaderRelay {
   }
 
   private static boolean announcesLeader(ForwardedFrame frame) {
-    ByteReader body = frame.body;
     return frame.type == FrameTypes.MANAGER_LINK
-        && LinkFrame.decodeMessage(
-                new ByteReader(body.getArray(), body.getOffset(), body.getRemaining()))
-            .getLeadership()
-            .getLeader();
+        && LinkFrame.peekMessage(frame.body).getLeadership().getLeader();
   }
 
   private void forwardFrame(ForwardedFrame frame, Connection target) {
@@ -142,7 +159,7 @@ final class LeaderRelay {
   }
 
   /** Closes the connection to the leader, and the node's too if the relay has taken it over. */
-  private void closeRelay() {
+  void closeRelay() {
     if (leaderConnection != null) {
       leaderConnection.close();
     }

@@ -9,12 +9,15 @@ import io.tenure.core.manager.cluster.ClusterStateMachine;
 import io.tenure.core.manager.cluster.ManagerMessages;
 import io.tenure.core.manager.cluster.MapChange;
 import io.tenure.core.manager.cluster.RevocationSets;
+import io.tenure.core.manager.link.LinkFrame;
 import io.tenure.core.manager.proto.Command;
 import io.tenure.core.manager.proto.Leadership;
+import io.tenure.core.manager.proto.LeadershipProbe;
 import io.tenure.core.manager.proto.LinkMessage;
 import io.tenure.core.manager.proto.ManagerStatus;
 import io.tenure.core.manager.proto.Revocations;
 import io.tenure.core.manager.proto.StateSnapshot;
+import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.handshake.Acceptor;
 import io.tenure.protocol.handshake.Hello;
 import io.tenure.protocol.map.ClusterMap;
@@ -37,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * connections; only the leader answers requests.
  */
 public final class ManagerService implements ConsensusStateMachine, Acceptor.Service {
-  private static final int MAX_SESSIONS = 4 * ClusterSettings.MAX_NODES;
+  private static final int MAX_SESSIONS = 5 * ClusterSettings.MAX_NODES;
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final long SWEEP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -148,17 +151,22 @@ public final class ManagerService implements ConsensusStateMachine, Acceptor.Ser
             loop.getNanos(),
             this::removeSession);
     sessions.add(session);
+    LeaderRelay relay = createRelay(session, connection, hello);
     if (sessions.size() > MAX_SESSIONS) {
       session.close();
     } else {
       sendLeadership(session);
       scheduleSweep();
-      prepareRelay(session, connection, hello);
+      relay.scheduleCheck();
     }
     return new ConnectionHandler() {
       @Override
       public void onFrame(int type, ByteReader body) {
-        if (leader != null) {
+        LeadershipProbe probe = findProbe(session, type, body);
+        if (probe != null) {
+          handleProbe(session, relay, probe);
+        } else if (leader != null) {
+          session.usedByLeader = true;
           leader.handleFrame(session, type, body);
         }
       }
@@ -170,6 +178,29 @@ public final class ManagerService implements ConsensusStateMachine, Acceptor.Ser
     };
   }
 
+  /** Leaves {@code body} unread. */
+  private static @Nullable LeadershipProbe findProbe(
+      NodeSession session, int type, ByteReader body) {
+    if (type != FrameTypes.MANAGER_LINK || session.usedByLeader) {
+      return null;
+    }
+    LinkMessage message = LinkFrame.peekMessage(body);
+    return message.hasLeadershipProbe() ? message.getLeadershipProbe() : null;
+  }
+
+  private void handleProbe(NodeSession session, LeaderRelay relay, LeadershipProbe probe) {
+    session.lastFrameNanos = loop.getNanos();
+    session.searching = probe.getSearching();
+    if (session.getConnection().isWritable()) {
+      sendLeadership(session);
+    }
+    if (session.searching) {
+      relay.scheduleCheck();
+    } else {
+      relay.closeRelay();
+    }
+  }
+
   private void announceRevocations() {
     ClusterState state = stateMachine.findState();
     if (state != null) {
@@ -178,20 +209,22 @@ public final class ManagerService implements ConsensusStateMachine, Acceptor.Ser
     }
   }
 
-  private void prepareRelay(NodeSession session, Connection connection, Hello hello) {
+  private LeaderRelay createRelay(NodeSession session, Connection connection, Hello hello) {
     LeaderRelay.LocalSession localSession =
         new LeaderRelay.LocalSession() {
           @Override
           public boolean isWaitingForLeader() {
-            return leader == null && sessions.contains(session);
+            return leader == null && session.searching && sessions.contains(session);
           }
 
           @Override
           public void detachConnection() {
             sessions.remove(session);
+            session.sendMessage(
+                LinkMessage.newBuilder().setLeadership(createLeadership().setStartsRelay(true)));
           }
         };
-    new LeaderRelay(loop, network, consensus, connection, hello, localSession).scheduleCheck();
+    return new LeaderRelay(loop, network, consensus, connection, hello, localSession);
   }
 
   private void startLeaderIfReady() {
@@ -202,12 +235,16 @@ public final class ManagerService implements ConsensusStateMachine, Acceptor.Ser
     }
   }
 
-  /** Closes every session with the leader, so that each session belongs to one term. */
+  /** Closes the sessions that the leader has used, so that each belongs to one term. */
   private void stopLeader() {
     if (leader != null) {
       leader.stop();
       leader = null;
-      List.copyOf(sessions).forEach(NodeSession::close);
+      sessions.stream()
+          .filter(session -> session.usedByLeader)
+          .toList()
+          .forEach(NodeSession::close);
+      sessions.forEach(this::sendLeadership);
     }
   }
 
@@ -219,13 +256,15 @@ public final class ManagerService implements ConsensusStateMachine, Acceptor.Ser
   }
 
   private void sendLeadership(NodeSession session) {
-    session.sendMessage(
-        LinkMessage.newBuilder()
-            .setLeadership(
-                Leadership.newBuilder()
-                    .setLeader(leader != null)
-                    .addAllMemberAddresses(
-                        consensus.getMemberAddresses().stream().map(Address::toString).toList())));
+    session.sendMessage(LinkMessage.newBuilder().setLeadership(createLeadership()));
+  }
+
+  private Leadership.Builder createLeadership() {
+    return Leadership.newBuilder()
+        .setLeader(leader != null)
+        .setAcceptsProbes(true)
+        .addAllMemberAddresses(
+            consensus.getMemberAddresses().stream().map(Address::toString).toList());
   }
 
   private void scheduleSweep() {

@@ -29,6 +29,12 @@ public final class NodeSession {
   /** The process, once it has attached. */
   @Nullable Member member;
 
+  /** Whether the node lacks a leader, as far as this manager knows. */
+  boolean searching = true;
+
+  /** Whether a leader has handled a frame, which binds the session to that leader's term. */
+  boolean usedByLeader;
+
   boolean attachPending;
   long lastFrameNanos;
   long sentMapVersion;

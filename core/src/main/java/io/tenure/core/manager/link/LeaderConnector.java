@@ -2,6 +2,7 @@ package io.tenure.core.manager.link;
 
 import io.tenure.core.NodeContext;
 import io.tenure.core.manager.proto.Leadership;
+import io.tenure.core.manager.proto.LeadershipProbe;
 import io.tenure.core.manager.proto.LinkMessage;
 import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.FrameTypes;
@@ -36,15 +37,22 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps a connection to the manager that leads. Without one it connects to every known manager and
  * adopts the first that announces leadership, so a paused manager delays nothing.
+ *
+ * <p>With a leader, it keeps an idle <em>spare</em> connection to every manager. A failover then
+ * needs no handshake, of which every node would otherwise start one with every manager during the
+ * election. See journal/manager-failover-at-scale.md.
  */
 final class LeaderConnector {
   private static final Logger logger = LoggerFactory.getLogger(LeaderConnector.class);
   private static final long MIN_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long MAX_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
-  /** The age at which a connection to a follower is replaced, because it may be half open. */
+  /** A candidate that has not answered for this long may be half open, and is replaced. */
   private static final long CANDIDATE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  private static final long PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MIN_SPARE_CHECK_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long MAX_SPARE_CHECK_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   interface Listener {
@@ -65,10 +73,15 @@ final class LeaderConnector {
   private final Map<Address, ManagerConnection> candidates = new LinkedHashMap<>();
   private final Map<Address, GrowingTimeout> handshakeTimeouts = new HashMap<>();
   private final Set<Address> incompatibleSeeds = new HashSet<>();
+  private final Set<Address> addressesWithoutProbes = new HashSet<>();
   private final Set<Address> memberAddresses = new LinkedHashSet<>();
   private volatile List<Address> confirmedAddresses = List.of();
   private @Nullable ManagerConnection leader;
   private @Nullable ScheduledTask retryTask;
+
+  /** Whether the search runs although a leader is connected. */
+  private boolean leaderOverdue;
+
   private long retryNanos = MIN_RETRY_NANOS;
   private long nextSearchNanos;
   private long nextWarningNanos;
@@ -83,11 +96,32 @@ final class LeaderConnector {
 
   /** Closes the connection to the leader, if any, and searches for the leader. */
   void reconnect() {
-    if (leader != null) {
-      leader.connection.close();
-      leader = null;
-      listener.onLeaderLost();
+    closeLeader();
+    startSearch();
+  }
+
+  /**
+   * Starts or ends a search beside the connection to the leader, which stays in use until another
+   * one announces leadership. A leader that is only late thus gets no further handshake or request
+   * to attach.
+   */
+  void setLeaderOverdue(boolean overdue) {
+    if (leader != null && overdue != leaderOverdue) {
+      leaderOverdue = overdue;
+      if (overdue) {
+        startSearch();
+      } else {
+        endSearch(leader);
+      }
     }
+  }
+
+  boolean isSearching() {
+    return leader == null || leaderOverdue;
+  }
+
+  private void startSearch() {
+    addressesWithoutProbes.clear();
     long nowNanos = loop.getNanos();
     retryNanos = MIN_RETRY_NANOS;
     nextWarningNanos = nowNanos + WARNING_INTERVAL_NANOS;
@@ -101,7 +135,8 @@ final class LeaderConnector {
       leader.connection.close();
       leader = null;
     }
-    endSearch();
+    maintainCandidates(Set.of());
+    cancelRetry();
   }
 
   /** Returns the members that a leader last announced, or none. Thread-safe. */
@@ -124,20 +159,9 @@ final class LeaderConnector {
   private void connectCandidates() {
     long nowNanos = loop.getNanos();
     nextSearchNanos = nowNanos + MIN_RETRY_NANOS;
-    for (ManagerConnection candidate : List.copyOf(candidates.values())) {
-      long ageNanos = nowNanos - candidate.openedNanos;
-      if (candidate.welcomed
-          ? ageNanos >= CANDIDATE_TIMEOUT_NANOS
-          : candidate.handshakeTimeout.checkExpiry(ageNanos, CANDIDATE_TIMEOUT_NANOS)) {
-        candidate.connection.close();
-        candidates.remove(candidate.address);
-      }
-    }
     Set<Address> addresses = new LinkedHashSet<>(seedAddresses);
     addresses.addAll(memberAddresses);
-    for (Address address : addresses) {
-      candidates.computeIfAbsent(address, ManagerConnection::new);
-    }
+    maintainCandidates(addresses);
     if (nowNanos >= nextWarningNanos) {
       nextWarningNanos = nowNanos + WARNING_INTERVAL_NANOS;
       logger.warn(
@@ -151,17 +175,58 @@ final class LeaderConnector {
     retryNanos = Math.min(MAX_RETRY_NANOS, retryNanos * 3 / 2);
   }
 
+  /** The random delay spreads the handshakes of all nodes after a failover. */
+  private void scheduleSpareCheck() {
+    retryTask =
+        loop.schedule(
+            loop.getRandom().nextLong(MIN_SPARE_CHECK_NANOS, MAX_SPARE_CHECK_NANOS),
+            () -> {
+              Set<Address> addresses = new LinkedHashSet<>(memberAddresses);
+              addresses.removeAll(addressesWithoutProbes);
+              maintainCandidates(addresses);
+              scheduleSpareCheck();
+            });
+  }
+
+  /** Leaves one candidate for each of {@code addresses}, and probes those that have answered. */
+  private void maintainCandidates(Set<Address> addresses) {
+    for (ManagerConnection candidate : List.copyOf(candidates.values())) {
+      if (!addresses.contains(candidate.address) || candidate.checkTimeout()) {
+        candidate.closeCandidate();
+      } else {
+        candidate.sendProbeIfDue();
+      }
+    }
+    for (Address address : addresses) {
+      candidates.computeIfAbsent(address, ManagerConnection::new);
+    }
+  }
+
   private void adoptLeader(ManagerConnection manager) {
+    closeLeader();
     leader = manager;
     candidates.remove(manager.address);
-    endSearch();
+    endSearch(manager);
     listener.onLeaderConnected();
   }
 
-  private void endSearch() {
-    candidates.values().forEach(candidate -> candidate.connection.close());
-    candidates.clear();
+  private void endSearch(ManagerConnection connectedLeader) {
     cancelRetry();
+    if (connectedLeader.acceptsProbes) {
+      List.copyOf(candidates.values()).forEach(ManagerConnection::keepAsSpare);
+      scheduleSpareCheck();
+    } else {
+      maintainCandidates(Set.of());
+    }
+  }
+
+  private void closeLeader() {
+    if (leader != null) {
+      leader.connection.close();
+      leader = null;
+      leaderOverdue = false;
+      listener.onLeaderLost();
+    }
   }
 
   /** Only a leader has applied its log. Another manager may list the members of long ago. */
@@ -183,10 +248,20 @@ final class LeaderConnector {
 
   private final class ManagerConnection implements ConnectionHandler {
     final Address address;
-    final long openedNanos = loop.getNanos();
     final Connection connection;
     final GrowingTimeout handshakeTimeout;
-    boolean welcomed;
+
+    /** When the connection was opened, or the last probe was sent while none was unanswered. */
+    long requestNanos = loop.getNanos();
+
+    boolean answered;
+    boolean acceptsProbes;
+
+    /** Whether the last announcement was that of a follower. */
+    boolean following;
+
+    /** What the manager knows of this node. It takes a new connection for a search. */
+    boolean reportedSearching = true;
 
     ManagerConnection(Address address) {
       this.address = address;
@@ -199,8 +274,6 @@ final class LeaderConnector {
     public void onFrame(int type, ByteReader body) {
       switch (type) {
         case FrameTypes.WELCOME -> {
-          welcomed = true;
-          handshakeTimeout.reset();
           incompatibleSeeds.remove(address);
         }
         case FrameTypes.REFUSAL -> handleRefusal(Refusal.decode(body));
@@ -216,6 +289,41 @@ final class LeaderConnector {
     @Override
     public void onClose(CloseReason reason, String detail) {
       discardConnection(detail);
+    }
+
+    boolean checkTimeout() {
+      return !answered
+          && handshakeTimeout.checkExpiry(loop.getNanos() - requestNanos, CANDIDATE_TIMEOUT_NANOS);
+    }
+
+    void sendProbeIfDue() {
+      long nowNanos = loop.getNanos();
+      boolean searching = isSearching();
+      if (acceptsProbes
+          && (searching != reportedSearching
+              || (answered && nowNanos - requestNanos >= PROBE_INTERVAL_NANOS))) {
+        requestNanos = answered ? nowNanos : requestNanos;
+        answered = false;
+        reportedSearching = searching;
+        connection.send(
+            new LinkFrame(
+                LinkMessage.newBuilder()
+                    .setLeadershipProbe(LeadershipProbe.newBuilder().setSearching(searching))));
+      }
+    }
+
+    /** Closes a connection that an earlier release would take for a request to relay. */
+    void keepAsSpare() {
+      if (addressesWithoutProbes.contains(address)) {
+        closeCandidate();
+      } else if (reportedSearching) {
+        sendProbeIfDue();
+      }
+    }
+
+    void closeCandidate() {
+      connection.close();
+      candidates.remove(address);
     }
 
     private boolean isLeader() {
@@ -238,10 +346,29 @@ final class LeaderConnector {
               "manager %s sent an invalid member: %s".formatted(address, e.getMessage()));
         }
       }
-      if (leadership.getLeader() && leader == null) {
+      handleLeadership(leadership);
+    }
+
+    private void handleLeadership(Leadership leadership) {
+      // A follower that starts to lead has won a later election than the connected leader.
+      boolean elected = following && leadership.getLeader();
+      following = !leadership.getLeader();
+      acceptsProbes = leadership.getAcceptsProbes();
+      answered = acceptsProbes; // Without probes, the connection is replaced at its timeout.
+      handshakeTimeout.reset();
+      if (!acceptsProbes) {
+        addressesWithoutProbes.add(address);
+      }
+      if (isLeader()) {
+        if (following) {
+          reconnect();
+        }
+      } else if (leadership.getLeader() && (isSearching() || elected)) {
         adoptLeader(this);
-      } else if (!leadership.getLeader() && isLeader()) {
-        reconnect();
+      } else if (!isSearching() && leadership.getStartsRelay()) {
+        closeCandidate();
+      } else if (!isSearching()) {
+        keepAsSpare();
       }
     }
 

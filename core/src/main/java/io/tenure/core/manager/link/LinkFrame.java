@@ -26,4 +26,9 @@ public record LinkFrame(LinkMessage message) implements Message {
   public static LinkMessage decodeMessage(ByteReader reader) {
     return ManagerMessages.parseMessage(LinkMessage.parser(), reader.readBytes());
   }
+
+  /** Like {@link #decodeMessage}, but leaves {@code body} unread. */
+  public static LinkMessage peekMessage(ByteReader body) {
+    return decodeMessage(new ByteReader(body.getArray(), body.getOffset(), body.getRemaining()));
+  }
 }

@@ -68,6 +68,9 @@ public final class NetworkManagerLink implements ManagerLink {
    */
   private static final long REPLY_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
+  /** Bounds the heartbeats that wait for an overdue leader while no other manager leads. */
+  private static final long MAX_REPLY_WAIT_NANOS = TimeUnit.SECONDS.toNanos(8);
+
   private static final long RESEND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long SAVE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long CONFLICT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -262,14 +265,14 @@ public final class NetworkManagerLink implements ManagerLink {
   @Override
   public void forwardAdminRequest(byte[] request, Consumer<byte[]> callback) {
     adminForwarder.addRequest(request, callback);
-    if (attached) {
+    if (isAttached()) {
       adminForwarder.sendRequests(connector);
     }
   }
 
   @Override
   public boolean isAttached() {
-    return attached;
+    return attached && !connector.isSearching();
   }
 
   /** Returns the managers that a leader last announced, or none. Thread-safe. */
@@ -294,14 +297,15 @@ public final class NetworkManagerLink implements ManagerLink {
     long lateNanos = nowNanos - lastTimerNanos - timerIntervalNanos;
     lastTimerNanos = nowNanos;
     Long oldestSendNanos = unansweredSendNanos.peekFirst();
-    if (oldestSendNanos != null
-        && (attached
-            ? nowNanos - oldestSendNanos
-                > REPLY_TIMEOUT_NANOS
-                    + 2 * roundTripNanos
-                    + Math.max(lateNanos, toleratedDelayNanos)
-            : attachTimeout.checkExpiry(nowNanos - oldestSendNanos, ATTACH_TIMEOUT_NANOS))) {
+    long waitNanos = oldestSendNanos == null ? 0 : nowNanos - oldestSendNanos;
+    if (attached
+        ? waitNanos > MAX_REPLY_WAIT_NANOS
+        : attachTimeout.checkExpiry(waitNanos, ATTACH_TIMEOUT_NANOS)) {
       connector.reconnect();
+    } else if (attached
+        && waitNanos
+            > REPLY_TIMEOUT_NANOS + 2 * roundTripNanos + Math.max(lateNanos, toleratedDelayNanos)) {
+      connector.setLeaderOverdue(true);
     }
     if (nowNanos >= nextResendNanos) {
       nextResendNanos = nowNanos + RESEND_INTERVAL_NANOS;
@@ -416,6 +420,10 @@ public final class NetworkManagerLink implements ManagerLink {
   }
 
   private void recordReply() {
+    if (connector.isSearching()) {
+      connector.setLeaderOverdue(false);
+      adminForwarder.sendRequests(connector);
+    }
     Long sendNanos = unansweredSendNanos.pollFirst();
     if (sendNanos != null) {
       roundTripNanos = Math.min(loop.getNanos() - sendNanos, ATTACH_TIMEOUT_NANOS);
