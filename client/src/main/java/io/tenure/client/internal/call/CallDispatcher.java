@@ -54,6 +54,7 @@ final class CallDispatcher implements ClientLoad {
   private final RelayRoutes relays;
   private final ClientCounters counters;
   private final CallTable calls = new CallTable();
+  private final StaleCallPacer pacer = new StaleCallPacer();
   private final WriteChains chains;
   private final CallMonitor monitor;
   private final long clientId;
@@ -80,6 +81,10 @@ final class CallDispatcher implements ClientLoad {
 
   MapWatcher getWatcher() {
     return watcher;
+  }
+
+  StaleCallPacer getPacer() {
+    return pacer;
   }
 
   CallMonitor getMonitor() {
@@ -142,6 +147,7 @@ final class CallDispatcher implements ClientLoad {
     if (call.priority == Call.Priority.NORMAL && !tryMakeRoom(call, nowNanos)) {
       return;
     }
+    pacer.recordStart(nowNanos);
     call.startNanos = nowNanos;
     call.deadlineNanos = Math.min(call.deadlineNanos, nowNanos + call.timeoutNanos);
     calls.addCall(call);
@@ -331,6 +337,28 @@ final class CallDispatcher implements ClientLoad {
     } while (next != null && tryResume(next));
   }
 
+  void sendDeferredCalls() {
+    for (Call call = pacer.pollCall(); call != null; call = pacer.pollCall()) {
+      dispatchCall(call, loop.getNanos());
+    }
+  }
+
+  /** Sheds or sends a call whose deferral has timed out. */
+  void endDeferral(Call call, long nowNanos) {
+    if (pacer.shouldShed(call, nowNanos)) {
+      failCall(
+          call,
+          ErrorCode.OVERLOADED,
+          "the call waited through an outage, after which the cluster had capacity only for newer"
+              + " calls");
+    } else {
+      call.hasPacerToken = true;
+      if (call.state == Call.State.DEFERRED) {
+        dispatchCall(call, nowNanos);
+      }
+    }
+  }
+
   void resumeIfBlocked(Call call) {
     if (tryResume(call)) {
       dispatchCall(call, loop.getNanos());
@@ -446,13 +474,15 @@ final class CallDispatcher implements ClientLoad {
     }
     Result.Failure refusal = call.lastRefusal;
     String cause =
-        call.link != null
-            ? call.link.describeFailure()
-            : refusal != null
-                ? refusal.message()
-                : call.state == Call.State.BLOCKED
-                    ? "an earlier write of this client is incomplete"
-                    : "it has no primary";
+        call.state == Call.State.DEFERRED
+            ? "it waited behind newer calls after an outage"
+            : call.link != null
+                ? call.link.describeFailure()
+                : refusal != null
+                    ? refusal.message()
+                    : call.state == Call.State.BLOCKED
+                        ? "an earlier write of this client is incomplete"
+                        : "it has no primary";
     String message =
         "partition %d did not complete the call within the timeout of %d ms (%s)"
             .formatted(call.partition, TimeUnit.NANOSECONDS.toMillis(call.timeoutNanos), cause);
@@ -511,6 +541,7 @@ final class CallDispatcher implements ClientLoad {
 
   private void removeCall(Call call, Result result, boolean refusedByNode) {
     calls.removeCall(call);
+    pacer.removeCall(call);
     if (call.callerLinks != null) {
       callCountsByCaller.computeIfPresent(
           call.callerLinks, (unused, count) -> count == 1 ? null : count - 1);

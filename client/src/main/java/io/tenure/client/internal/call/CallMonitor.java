@@ -95,7 +95,9 @@ final class CallMonitor {
   private boolean isStalled(Call call, long nowNanos) {
     NodeLink link = call.link;
     if (link == null) {
-      return call.state != Call.State.BLOCKED && !call.isRefusedForCapacity();
+      return call.state != Call.State.BLOCKED
+          && call.state != Call.State.DEFERRED
+          && !call.isRefusedForCapacity();
     }
     if (link.isGatewayDown() || link.isQueued()) {
       return false;
@@ -124,6 +126,7 @@ final class CallMonitor {
         dispatcher.reportTimeout(call);
       }
     }
+    paceStaleCalls(nowNanos);
     priorities.forEach((link, priority) -> link.checkLiveness(tick, nowNanos, priority));
     dispatcher.listStreamLinks().forEach(owner -> owner.checkStreamLinks(tick, nowNanos));
     BitSet watchedPartitions = new BitSet(0);
@@ -141,6 +144,16 @@ final class CallMonitor {
     }
   }
 
+  private void paceStaleCalls(long nowNanos) {
+    for (Call call : checkedCalls) {
+      if (StaleCallPacer.checkDeferralTimeout(call, nowNanos)) {
+        dispatcher.endDeferral(call, nowNanos);
+      }
+    }
+    dispatcher.getPacer().recordTick();
+    dispatcher.sendDeferredCalls();
+  }
+
   /**
    * Fills {@link #checkedCalls}, and adds their links to {@code priorities}. It skips those that
    * only wait for their turn, or the work of a tick would grow with the backlog and take the time
@@ -148,6 +161,7 @@ final class CallMonitor {
    */
   private void selectCalls(Map<NodeLink, ProbePriority> priorities, long nowNanos) {
     for (Call call = calls.getFirstCall(); call != null; call = call.next) {
+      StaleCallPacer.countOutageTick(call, tick);
       NodeLink link = call.link;
       if (link != null) {
         dispatcher.getLinks(call).extendDeadline(call, link, nowNanos);

@@ -431,6 +431,11 @@ public final class ClientEngine {
 
   private final class LinkEvents implements LinkListener {
     @Override
+    public boolean tryAdmitAttempt(Call call, long nowNanos) {
+      return getDispatcher().getPacer().tryAdmit(call, nowNanos);
+    }
+
+    @Override
     public Request createAttempt(Call call, NodeClock clock, long nowNanos) {
       return getDispatcher().createAttempt(call, clock, nowNanos);
     }
@@ -438,6 +443,7 @@ public final class ClientEngine {
     @Override
     public void onResponse(NodeLink link, Response response) {
       Objects.requireNonNull(responses).handleResponse(link, response);
+      getDispatcher().sendDeferredCalls();
     }
 
     @Override

@@ -49,6 +49,11 @@ final class ResponseHandler {
       long nowNanos = loop.getNanos();
       link.addClockSample(response.clockNanos(), call.sendNanos, nowNanos);
       link.recordAnswer(call, nowNanos);
+      boolean refused =
+          result instanceof Result.Redirect
+              || result instanceof Result.NotEvaluated
+              || result.isTransient();
+      dispatcher.getPacer().recordResponse(call, refused, nowNanos);
       links.getDelayEstimator().addSample(nowNanos - call.dispatchNanos);
     }
     if (result instanceof Result.Redirect redirect) {

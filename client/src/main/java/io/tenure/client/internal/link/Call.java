@@ -38,6 +38,8 @@ public final class Call {
     PARKED,
     /** Waits until {@link #predecessor} has been sent again or is complete. */
     BLOCKED,
+    /** Has waited through an outage, and now for its share of the cluster. */
+    DEFERRED,
     /** Waits in the backlog of {@link #link}. */
     QUEUED,
     /** Waits for the response to the last attempt. */
@@ -49,6 +51,8 @@ public final class Call {
   public interface Listener {
     public void onResult(Result result, long firstSendNanos);
   }
+
+  public static final long NOT_DEFERRED = Long.MAX_VALUE;
 
   public final int partition;
   public final Operation operation;
@@ -124,6 +128,17 @@ public final class Call {
   public long firstSendNanos;
   public int attemptCount;
   public int refusedAttemptCount;
+
+  /** In how many ticks the call has waited for an outage, and the last of them. */
+  public int outageTickCount;
+
+  public long lastOutageTick;
+
+  /** Since when the call or an earlier write has been {@link State#DEFERRED}. */
+  public long deferralNanos = NOT_DEFERRED;
+
+  /** Whether the next attempt may not be deferred. */
+  public boolean hasPacerToken;
 
   /** Null until the first refusal. */
   public @Nullable Backoff backoff;

@@ -9,6 +9,9 @@ import io.tenure.protocol.request.Response;
 
 /** Receives the events of one client's links. */
 public interface LinkListener {
+  /** Returns whether {@code call} may be sent now. Otherwise the call has left its link. */
+  boolean tryAdmitAttempt(Call call, long nowNanos);
+
   /** Encodes the next attempt of {@code call}, which left the backlog. */
   Request createAttempt(Call call, NodeClock clock, long nowNanos);
 

@@ -557,6 +557,9 @@ public final class NodeLink extends Link {
       call.state = Call.State.PARKED; // The next tick reports the timeout.
       return;
     }
+    if (!pool.getListener().tryAdmitAttempt(call, nowNanos)) {
+      return;
+    }
     lastUseNanos = nowNanos;
     call.sendNanos = nowNanos;
     sentCallCount++;

@@ -24,7 +24,7 @@ abstract class SmallCallersScenario {
   /** About what the primary completes per second, at 1 ms for each frame, task and timer. */
   static final int CAPACITY = 800;
 
-  private final SimulatedCluster cluster;
+  final SimulatedCluster cluster;
   final List<Lock> locks;
   private final SplittableRandom random = new SplittableRandom(1);
   private final List<TenureClient> clients;
