@@ -10,7 +10,9 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
@@ -36,6 +38,8 @@ final class IndexJournal {
 
   /** What a row costs beside its slots, in bytes of equal work. */
   private static final int ROW_OVERHEAD_BYTES = 128;
+
+  private static final int PREFETCHED_SLOT_COUNT = 32;
 
   private static final int MIN_CHECKPOINT_INTERVAL_BYTES = 2048;
 
@@ -77,17 +81,44 @@ final class IndexJournal {
 
   /** Replays every row into the groups that {@code groupsById} creates and returns. */
   void loadGroups(LongFunction<RowGroup> groupsById) throws IOException {
+    // A table that grew with its rows would copy each entry about five times.
+    readEntryCounts().forEach((id, count) -> groupsById.apply(id).reserveEntries(count));
     try (StateStore.View view = ordered.openView()) {
       view.scanRows(
           CHANGES_KEY,
           END_KEY,
           (key, value) -> {
-            ByteReader keyReader = new ByteReader(key);
-            keyReader.skip(CHANGES_KEY.length);
+            ByteReader keyReader = createKeyReader(key);
             replayRow(groupsById.apply(keyReader.readLong()), keyReader.readLong(), value);
             return true;
           });
     }
+  }
+
+  /** Returns the entry count that the last row of each group states, by group id. */
+  private Map<Long, Long> readEntryCounts() throws IOException {
+    TreeMap<Long, Long> countsById = new TreeMap<>();
+    try (StateStore.View view = ordered.openView()) {
+      for (int foundCount = 0; foundCount == countsById.size(); foundCount++) {
+        view.scanRows(
+            CHANGES_KEY,
+            countsById.isEmpty() ? END_KEY : createKey(countsById.firstKey(), 0),
+            /* reverse= */ true,
+            (key, value) -> {
+              ByteReader reader = new ByteReader(value);
+              reader.readBoolean();
+              countsById.put(createKeyReader(key).readLong(), reader.readVarLong());
+              return false;
+            });
+      }
+    }
+    return countsById;
+  }
+
+  private static ByteReader createKeyReader(byte[] key) {
+    ByteReader reader = new ByteReader(key);
+    reader.skip(CHANGES_KEY.length);
+    return reader;
   }
 
   /** Makes the batch store the state of {@code group}, even if no entry changes. */
@@ -168,7 +199,7 @@ final class IndexJournal {
     value.writeVarLong(group.getEntryCount());
     value.writeRaw(slots.getArray(), 0, slots.getSize());
     Position position = group.journalPosition;
-    batch.put(createKey(group, position.nextSequence++), value.getArray(), 0, value.getSize());
+    batch.put(createKey(group.id, position.nextSequence++), value.getArray(), 0, value.getSize());
     position.byteCount += ROW_OVERHEAD_BYTES + slots.getSize();
   }
 
@@ -186,10 +217,14 @@ final class IndexJournal {
     group.reserveEntries(reader.readVarLong());
     position.nextSequence = sequence + 1;
     position.byteCount += ROW_OVERHEAD_BYTES + reader.getRemaining();
+    long[] words = new long[2 * PREFETCHED_SLOT_COUNT];
     while (reader.getRemaining() > 0) {
-      long high = reader.readLong();
-      long lowWord = reader.readLong();
-      group.restoreEntry(high, lowWord & ~Location.MASK, lowWord & Location.MASK);
+      int wordCount = 0;
+      while (wordCount < words.length && reader.getRemaining() > 0) {
+        words[wordCount++] = reader.readLong();
+        words[wordCount++] = reader.readLong();
+      }
+      group.restoreEntries(words, wordCount);
     }
   }
 
@@ -197,7 +232,7 @@ final class IndexJournal {
   private static void deleteRows(RowGroup group, long endSequence, StateStore.Batch batch) {
     Position position = group.journalPosition;
     while (position.firstSequence < endSequence) {
-      batch.delete(createKey(group, position.firstSequence++));
+      batch.delete(createKey(group.id, position.firstSequence++));
     }
   }
 
@@ -206,10 +241,10 @@ final class IndexJournal {
     writer.writeLong(low | location);
   }
 
-  private static byte[] createKey(RowGroup group, long sequence) {
+  private static byte[] createKey(long groupId, long sequence) {
     return ByteBuffer.allocate(CHANGES_KEY.length + 2 * Long.BYTES)
         .put(CHANGES_KEY)
-        .putLong(group.id)
+        .putLong(groupId)
         .putLong(sequence)
         .array();
   }

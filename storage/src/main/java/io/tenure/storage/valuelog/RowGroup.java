@@ -37,6 +37,10 @@ final class RowGroup {
   private volatile boolean hasUndoTables;
   private boolean dropped;
 
+  /** Keeps the compiler from removing the reads of {@link #restoreEntries}. */
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchedBits;
+
   // Other threads may read earlier values.
   private long rowCount;
   private long recordBytes;
@@ -200,10 +204,20 @@ final class RowGroup {
     return current;
   }
 
-  /** Applies a change from the index journal, before any other thread has this group. */
-  void restoreEntry(long high, long low, long location) {
-    reserveEntries(table.getEntryCount() + 1);
-    updateUsage(table.setLocation(high, low, location), location);
+  /**
+   * Applies changes from the index journal, each in two words, before any other thread has this
+   * group. It reads all their slots first, so that the cache misses overlap.
+   */
+  void restoreEntries(long[] words, int wordCount) {
+    for (int index = 0; index < wordCount; index += 2) {
+      prefetchedBits |= table.readHomeSlot(words[index]);
+    }
+    for (int index = 0; index < wordCount; index += 2) {
+      long location = words[index + 1] & Location.MASK;
+      reserveEntries(table.getEntryCount() + 1);
+      updateUsage(
+          table.setLocation(words[index], words[index + 1] & ~Location.MASK, location), location);
+    }
   }
 
   void reserveEntries(long count) {
