@@ -58,6 +58,9 @@ public final class LocalCluster implements AutoCloseable {
   static final List<String> NODE_JAVA_OPTIONS =
       List.of(
           "-XX:+UseZGC",
+          "-XX:FreqInlineSize=50", // The launcher explains the compiler's options.
+          "-XX:InlineSmallCode=1000",
+          "-XX:TypeProfileLevel=0",
           "-XX:MaxTenuringThreshold=1",
           "-XX:+UseCompactObjectHeaders",
           "-XX:+AlwaysPreTouch",
@@ -107,9 +110,6 @@ public final class LocalCluster implements AutoCloseable {
     }
     List<String> javaOptions = new ArrayList<>(NODE_JAVA_OPTIONS);
     javaOptions.add(formatCompilerOption(layout.listNodeAddresses().size()));
-    javaOptions.addAll(
-        listInliningOptions(
-            layout.listNodeAddresses().size(), Runtime.getRuntime().availableProcessors()));
     javaOptions.addAll(listHeapOptions(1536L << 20));
     javaOptions.addAll(nodeJavaOptions);
     for (Address address :
@@ -132,16 +132,6 @@ public final class LocalCluster implements AutoCloseable {
     for (LocalProcess process : getProcesses()) {
       process.putEnvironment(Map.of(LocalProcess.EXIT_WITH_PARENT, "true"));
     }
-  }
-
-  /**
-   * Less inlining halves the optimizing compiler's work, and costs a saturated loop up to 4%. That
-   * pays only if the nodes outnumber the CPUs. See journal/warm-start.md.
-   */
-  static List<String> listInliningOptions(int nodeCount, int cpuCount) {
-    return nodeCount > cpuCount
-        ? List.of("-XX:InlineSmallCode=1000", "-XX:FreqInlineSize=150")
-        : List.of();
   }
 
   /**
