@@ -21,6 +21,15 @@ final class LoadShedder {
   /** An overload ends this long after its last refusal. */
   private static final long OVERLOAD_LINGER_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+  /**
+   * It also ends after an interval with more answers than this per refusal. The node has then
+   * caught up, and each of its short stalls would otherwise extend the overload.
+   */
+  private static final int MAX_ANSWERS_PER_REFUSAL = 16;
+
+  /** An interval with fewer answers may lack refusals by chance. */
+  private static final int MIN_JUDGED_ANSWER_COUNT = 200;
+
   /** How long a node may be slow after its start or a failover, and a call wait for that. */
   private static final long WARM_UP_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -47,6 +56,9 @@ final class LoadShedder {
   private double peakBytesPerNano;
   private long intervalStartNanos;
   private long intervalBytes;
+  private int intervalAnswerCount;
+  private int intervalRefusalCount;
+  private boolean intervalStartedInOverload;
 
   /** Notes a new connection, or a call that comes from another primary. */
   void startWarmUp(long nowNanos) {
@@ -74,14 +86,28 @@ final class LoadShedder {
     lastDelayNanos = nowNanos - call.sendNanos;
     lastProgressNanos = nowNanos;
     intervalBytes += call.windowBytes;
-    long elapsedNanos = nowNanos - intervalStartNanos;
-    if (elapsedNanos >= RATE_INTERVAL_NANOS) {
-      peakBytesPerNano =
-          Math.max(
-              (double) intervalBytes / elapsedNanos, peakBytesPerNano * RATE_DECAY_PER_INTERVAL);
-      intervalStartNanos = nowNanos;
-      intervalBytes = 0;
+    intervalAnswerCount++;
+    if (nowNanos - intervalStartNanos >= RATE_INTERVAL_NANOS) {
+      completeInterval(nowNanos);
     }
+  }
+
+  private void completeInterval(long nowNanos) {
+    peakBytesPerNano =
+        Math.max(
+            (double) intervalBytes / (nowNanos - intervalStartNanos),
+            peakBytesPerNano * RATE_DECAY_PER_INTERVAL);
+    if (intervalStartedInOverload
+        && intervalAnswerCount >= MIN_JUDGED_ANSWER_COUNT
+        && intervalAnswerCount / MAX_ANSWERS_PER_REFUSAL > intervalRefusalCount) {
+      overloadEndNanos = nowNanos;
+      initialExcessCallCount = Long.MAX_VALUE;
+    }
+    intervalStartedInOverload = nowNanos < overloadEndNanos;
+    intervalStartNanos = nowNanos;
+    intervalBytes = 0;
+    intervalAnswerCount = 0;
+    intervalRefusalCount = 0;
   }
 
   /**
@@ -115,6 +141,7 @@ final class LoadShedder {
       return null;
     }
     overloadEndNanos = nowNanos + OVERLOAD_LINGER_NANOS;
+    intervalRefusalCount++;
     load.recordExcessCall();
     return candidate == null ? newCall : candidate;
   }

@@ -104,6 +104,21 @@ class LoadSheddingTest {
   }
 
   @Test
+  void stopsSheddingOnceTheNodeNearlyKeepsUp() {
+    warmUp();
+    offerLoad(4, ofSeconds(5));
+    assertThat(refusedStartNanos).isNotEmpty();
+    offerLoad(1.03, ofSeconds(4));
+    clearResults();
+
+    offerLoad(1.03, ofSeconds(15));
+    offerLoad(0.8, ofSeconds(10));
+
+    assertThat(refusedStartNanos.size()).isZero();
+    assertThat(getLatencyQuantile(1)).isLessThan(ofMillis(1_200));
+  }
+
+  @Test
   void sendsReadsAndRenewalsPastOverloadedWrites() {
     warmUp();
     offerLoad(4, ofSeconds(3));
