@@ -1,9 +1,12 @@
 package io.tenure.server.process;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
+import com.sun.management.VMOption;
 import io.tenure.runtime.ProcessLimits;
 import io.tenure.runtime.YieldPoints;
 import io.tenure.transport.NettyEventLoop;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -80,10 +83,22 @@ public final class ThreadScheduler {
     }
   }
 
-  /** The JVM counts fewer CPUs than the affinity has if a cgroup quota is lower. */
-  private static int readQuotaCpuCount(LinuxThread mainThread) {
+  /**
+   * The JVM counts fewer CPUs than the affinity has if a cgroup quota is lower. A count from {@code
+   * -XX:ActiveProcessorCount} only sizes thread pools, and is no reason to leave other CPUs idle.
+   */
+  static int readQuotaCpuCount(LinuxThread mainThread) {
     int cpuCount = Runtime.getRuntime().availableProcessors();
-    return cpuCount < mainThread.getAffinity().cardinality() ? cpuCount : Integer.MAX_VALUE;
+    return cpuCount < mainThread.getAffinity().cardinality() && !isProcessorCountConfigured()
+        ? cpuCount
+        : Integer.MAX_VALUE;
+  }
+
+  private static boolean isProcessorCountConfigured() {
+    VMOption option =
+        ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+            .getVMOption("ActiveProcessorCount");
+    return Integer.parseInt(option.getValue()) > 0;
   }
 
   void updateThreads(Set<LinuxThread> loops, List<LinuxThread> threads) {

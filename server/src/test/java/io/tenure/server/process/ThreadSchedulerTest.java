@@ -99,6 +99,32 @@ class ThreadSchedulerTest {
     assertThat(threads).allMatch(thread -> thread.getAffinity().equals(twoCpus));
   }
 
+  @Test
+  void takesAConfiguredProcessorCountForNoQuota() throws Exception {
+    assumeTrue(LinuxThread.getCurrentThread().getAffinity().cardinality() > 1, "needs two CPUs");
+    Process java =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-XX:ActiveProcessorCount=1",
+                "--enable-native-access=ALL-UNNAMED",
+                "-cp",
+                System.getProperty("java.class.path"),
+                QuotaProbe.class.getName())
+            .start();
+
+    assertThat(java.inputReader().readLine()).isEqualTo(Integer.toString(Integer.MAX_VALUE));
+    assertThat(java.waitFor()).isZero();
+  }
+
+  /** Prints the CPU quota of its JVM. */
+  static final class QuotaProbe {
+    private QuotaProbe() {}
+
+    static void main() throws IOException {
+      IO.println(ThreadScheduler.readQuotaCpuCount(LinuxThread.getCurrentThread()));
+    }
+  }
+
   private LinuxThread startWorker(String name) {
     CompletableFuture<LinuxThread> thread = new CompletableFuture<>();
     runtime.createWorker(name).submit(LinuxThread::getCurrentThread, thread::complete);
