@@ -29,7 +29,8 @@ void main(String[] arguments) throws Exception {
       () -> runLockCycle(exclusive.shared()),
       () -> runLockCycle(exclusive));
   compareGroupMembers();
-  compareReservations();
+  compareReservations("{stock}/", 40_000);
+  compareReservations("stock/", 2_000);
   compareContendedReads();
   client.close();
 }
@@ -62,26 +63,26 @@ void compareGroupMembers() {
   }
 }
 
-void compareReservations() throws Exception {
-  IntStream.range(0, 50).forEach(item -> client.put("{stock}/" + item, "1000000000"));
-  runWorkers(40_000, () -> reserveItems(Bounds.atLeast(0)));
+void compareReservations(String prefix, int orderCount) throws Exception {
+  IntStream.range(0, 50).forEach(item -> client.put(prefix + item, "1000000000"));
+  runWorkers(orderCount, () -> reserveItems(prefix, Bounds.atLeast(0)));
   for (int round = 0; round < roundCount; round++) {
-    double unchecked = runWorkers(40_000, () -> reserveItems(Bounds.NONE));
-    double bounded = runWorkers(40_000, () -> reserveItems(Bounds.atLeast(0)));
+    double unchecked = runWorkers(orderCount, () -> reserveItems(prefix, Bounds.NONE));
+    double bounded = runWorkers(orderCount, () -> reserveItems(prefix, Bounds.atLeast(0)));
     System.out.printf(
-        "bounded / unchecked orders: %.0f / %.0f per s = %.2f%n",
-        bounded, unchecked, bounded / unchecked);
+        "bounded / unchecked orders under %s: %.0f / %.0f per s = %.2f%n",
+        prefix, bounded, unchecked, bounded / unchecked);
   }
 }
 
-void reserveItems(Bounds bounds) {
+void reserveItems(String prefix, Bounds bounds) {
   Transaction order = client.transaction();
   ThreadLocalRandom.current()
       .ints(0, 50)
       .distinct()
       .limit(5)
-      .forEach(item -> order.increment("{stock}/" + item, -1, bounds));
-  order.commit();
+      .forEach(item -> order.increment(prefix + item, -1, bounds));
+  order.commitWithResult();
 }
 
 /** Reads ten keys that each get 1,000 puts/s, with and without a key that has a lease. */
@@ -90,15 +91,30 @@ void compareContendedReads() {
   List<String> withLease = Stream.concat(keys.stream(), Stream.of("ratio/leased")).toList();
   long leaseId = client.grantLease("ratio/leased", LeaseOptions.defaults()).id();
   client.put("ratio/leased", value, PutOptions.defaults().lease(leaseId));
+  DoubleAccumulator putMillis = new DoubleAccumulator(Math::max, 0);
   try (ScheduledExecutorService writer = Executors.newSingleThreadScheduledExecutor()) {
     writer.scheduleAtFixedRate(
-        () -> keys.forEach(key -> client.putAsync(key, value)), 0, 1, TimeUnit.MILLISECONDS);
+        () -> keys.forEach(key -> timePut(key, putMillis)), 0, 1, TimeUnit.MILLISECONDS);
     compareLatencies(
         "contended read with a lease / without",
         300,
         () -> client.getAllAtomically(withLease),
         () -> client.getAllAtomically(keys));
   }
+  System.out.printf("longest put meanwhile: %.0f ms%n", putMillis.get());
+}
+
+/** A failed put is infinitely slow. */
+void timePut(String key, DoubleAccumulator millis) {
+  long startNanos = System.nanoTime();
+  client
+      .putAsync(key, value)
+      .whenComplete(
+          (_, failure) ->
+              millis.accumulate(
+                  failure == null
+                      ? (System.nanoTime() - startNanos) / 1e6
+                      : Double.POSITIVE_INFINITY));
 }
 
 void compareLatencies(String label, Runnable call, Runnable baseline) {
