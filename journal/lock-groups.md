@@ -30,3 +30,6 @@ It found no violation in its first 40 seeds, which had 2,162 members and 188 los
 A command cannot keep a group between invocations, so the command line has HTTP's form: `lease renew` with several ids. A `lock run` that later commands join was rejected, because it needs a channel between them and a second way to end a command.
 
 On real processes, a Java group of 500 locks in 16 partitions kept them all through `kill -9` of one node and a pause of 3 s of another. Revoking one lease ran its callback once. It also worked against nodes of 0.2.0, with single renewals.
+
+No workload of `tenure bench` had a group, a set, a shared lock or a transaction across partitions, so `tenure check` reported capacity and strict serializability as not tested on every real cluster. Its `dispatchers` now use them all.
+Eight of them ran for 150 s on three nodes through 12 kills, pauses, partitions and power losses. Both checks held, on 5,381 calls and 8,076 holds.

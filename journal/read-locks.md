@@ -28,3 +28,9 @@ The model treats the end of a lease as a delete that ignores read locks. It has 
 
 The first round takes one round trip for each partition, and writers of the keys wait that long. If the home dies, they wait for up to 1 s. A read without a leased key is unchanged.
 Read locks could replace the shared intents of every unfenced read, and save their records. That was not done, because such reads would starve on nodes of an earlier build during an upgrade.
+
+## Figures
+
+`tools/bench/CallRatios.java` reads ten keys with 1,000 puts/s each, on three nodes that shared 14 cores of a busy machine. In nine rounds of two runs the medians were 1.1 to 9.9 ms with a leased key, and 1.1 to 8.0 ms without.
+The low values are probably rounds in which most reads fell between two bursts of puts. The longest put of the second run took 42 ms, so no lock was left to its timeout.
+The earlier build was not timed to its end under this load. A variant without read locks fails `ReadLockTest`.
