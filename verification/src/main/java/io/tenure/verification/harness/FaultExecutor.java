@@ -141,7 +141,7 @@ final class FaultExecutor {
         },
         server -> {
           if (server.shim.getFailedSyncCount() > earlierFailureCounts.getOrDefault(server, 0)
-              && !(server.runsSeveralNodes() ? awaitNodeExit(server) : awaitExit(server))) {
+              && !(server.runsSeveralNodes() ? awaitNodeExits(server) : awaitExit(server))) {
             report.addFailure(server + " kept running after a failed sync (R16)");
           }
           cutPower(server);
@@ -155,10 +155,13 @@ final class FaultExecutor {
     runPhases(server -> server.shim.setDiskFull(true), server -> server.shim.setDiskFull(false));
   }
 
-  /** A node that shares its process ends with the same code, which the process logs. */
-  private static boolean awaitNodeExit(ServerHost server) throws IOException {
+  /**
+   * A node that shares its process ends with the same code, which the process logs. Each node syncs
+   * its journal at least once a second, so all of them must end.
+   */
+  private static boolean awaitNodeExits(ServerHost server) throws IOException {
     long startNanos = System.nanoTime();
-    while (!server.hasLoggedSinceStart("exited with code 3") && server.process.isAlive()) {
+    while (!server.hasEveryNodeExited(/* exitCode= */ 3) && server.process.isAlive()) {
       if (System.nanoTime() - startNanos >= EXIT_TIMEOUT.toNanos()) {
         return false;
       }

@@ -74,7 +74,8 @@ final class HarnessCluster implements Closeable {
     }
 
     for (LocalProcess process : cluster.getProcesses()) {
-      servers.add(new ServerHost(process, getKind(process), library, report));
+      servers.add(
+          new ServerHost(process, getKind(process), schedule.nodesPerProcess, library, report));
       process.putEnvironment(servers.getLast().shim.getEnvironment());
     }
   }

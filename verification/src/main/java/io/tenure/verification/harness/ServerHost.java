@@ -1,6 +1,7 @@
 package io.tenure.verification.harness;
 
 import io.tenure.cli.local.LocalProcess;
+import io.tenure.cli.local.NodeGroupLayout;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -34,13 +35,15 @@ final class ServerHost extends Host {
 
   final LocalProcess process;
   final Kind kind;
+  private final int nodeCount;
   private final Path backupDirectory;
   private final RunReport report;
   private volatile boolean exitExpected;
   private volatile long logStartOffset;
   private CompletableFuture<?> exitHandler = CompletableFuture.completedFuture(true);
 
-  ServerHost(LocalProcess process, Kind kind, Path library, RunReport report) throws IOException {
+  ServerHost(LocalProcess process, Kind kind, int nodeCount, Path library, RunReport report)
+      throws IOException {
     super(
         process.getDataDirectory().getFileName().toString(),
         new FaultShim(
@@ -49,6 +52,7 @@ final class ServerHost extends Host {
             process.getDataDirectory()));
     this.process = process;
     this.kind = kind;
+    this.nodeCount = nodeCount;
     this.backupDirectory = library.resolveSibling(name).resolve("backup");
     this.report = report;
   }
@@ -97,6 +101,19 @@ final class ServerHost extends Host {
     return Files.readString(process.getLogFile(), StandardCharsets.ISO_8859_1)
             .indexOf(text, (int) logStartOffset)
         >= 0;
+  }
+
+  /** Returns whether a process of several nodes has logged that exit for each of them. */
+  boolean hasEveryNodeExited(int exitCode) throws IOException {
+    NodeGroupLayout layout = new NodeGroupLayout(process.getDataDirectory());
+    for (int index = 0; index < nodeCount; index++) {
+      Path directory = layout.getNodeDirectory(index);
+      if (!hasLoggedSinceStart(
+          "%s exited with code %d".formatted(directory.getFileName(), exitCode))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   void wipeDisk() throws IOException {

@@ -159,6 +159,8 @@ public final class ClusterMonitor {
           || record.equals(log.findRecord(record.getIndex()))) {
         pairMonitor.reportCommittedRecord(node, partition, record);
       }
+      notifyObservers(
+          observer -> observer.onSiteCommitted(node, partition, record.getIndex(), record));
       return;
     }
     if (log.isLost(record)) {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * P1: at every instant, each in-sync member of the newest configuration has synced every committed
  * record, unless an injected fault destroyed its data.
  */
-final class CommitsAreDurable extends Invariant {
+class CommitsAreDurable extends Invariant {
   private record Membership(int partition, Member member) {}
 
   /**
@@ -49,8 +49,13 @@ final class CommitsAreDurable extends Invariant {
     checkPartition(partition);
   }
 
-  private void checkPartition(int partition) {
-    LogRecord record = cluster.getCommittedLog(partition).findLastRecord();
+  /** Returns the last record that every in-sync member must have, or null. */
+  @Nullable LogRecord findLastRecord(int partition) {
+    return cluster.getCommittedLog(partition).findLastRecord();
+  }
+
+  final void checkPartition(int partition) {
+    LogRecord record = findLastRecord(partition);
     if (record == null || isFromEarlierGeneration(partition, record)) {
       return;
     }
@@ -72,7 +77,7 @@ final class CommitsAreDurable extends Invariant {
     }
   }
 
-  private boolean hasLostData(Member member) {
+  final boolean hasLostData(Member member) {
     return cluster.getNode(member.nodeId()).hasLostData(member);
   }
 }

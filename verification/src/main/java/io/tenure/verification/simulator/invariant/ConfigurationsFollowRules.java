@@ -4,6 +4,7 @@ import io.tenure.protocol.log.LogRecord;
 import io.tenure.protocol.map.ClusterMap;
 import io.tenure.protocol.map.Member;
 import io.tenure.protocol.map.PartitionConfig;
+import io.tenure.protocol.map.SiteState;
 import io.tenure.verification.simulator.SimulatedCluster;
 import io.tenure.verification.simulator.SimulatedManager;
 import io.tenure.verification.simulator.SimulatedNode;
@@ -29,11 +30,15 @@ final class ConfigurationsFollowRules extends Invariant {
   public void onMapApplied(SimulatedManager manager, ClusterMap map) {
     // The cluster's map is still the one before this command.
     ClusterMap previousMap = cluster.getMap();
+    // A failback, a copied recovery or a site's promotion gives each primary a new epoch, also one
+    // that has ended.
+    boolean standby = previousMap.getMode().site().isStandby() || map.getMode().site().isStandby();
     for (PartitionConfig config : map.createUpdate(previousMap.getVersion()).configs()) {
       PartitionConfig previous = previousMap.findConfig(config.partition());
       checkCondition(
           previous == null
               || previous.primaryEpoch() == config.primaryEpoch()
+              || (standby && previous.primary().equals(config.primary()))
               || config.primary().incarnation()
                   >= previousMap.getNode(config.primary().nodeId()).incarnation(),
           "%s promotes a superseded incarnation",
@@ -87,6 +92,9 @@ final class ConfigurationsFollowRules extends Invariant {
 
   @Override
   public void onAppended(SimulatedNode node, int partition, LogRecord record) {
+    if (SiteState.getTermOf(record.getPrimaryEpoch()) != cluster.getMap().getMode().site().term()) {
+      return; // It is a copy, which SitesFollowRules checks.
+    }
     EpochId epoch = new EpochId(partition, record.getPrimaryEpoch());
     if (record.getIndex() > lastIndexesByEpoch.getOrDefault(epoch, 0L)) {
       lastIndexesByEpoch.put(epoch, record.getIndex());

@@ -52,7 +52,15 @@ public abstract class Invariant implements ClusterObserver {
 
   /** Creates those that hold within each site of a pair, whatever its role. */
   public static List<Invariant> createSiteInvariants(SimulatedCluster site) {
-    return List.of(new ManagersAgree(site), new ScrubsFindNoMismatch(site));
+    return List.of(
+        new ManagersAgree(site),
+        new ConfigurationsFollowRules(site),
+        new CommittedRecordsAreNeverTruncated(site),
+        new SiteCommitsAreDurable(site),
+        new HistoryIsKept(site),
+        new MovesFitDisks(site),
+        new HistoryFloorIsJustified(site),
+        new ScrubsFindNoMismatch(site));
   }
 
   /** Fails the run, under this class's name, unless {@code condition} holds. */

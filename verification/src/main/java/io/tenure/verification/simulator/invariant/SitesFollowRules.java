@@ -22,7 +22,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The rules of a pair of sites that the logs show: S1 to S7. */
@@ -80,9 +79,6 @@ public final class SitesFollowRules extends Invariant {
         node,
         record,
         partition);
-    if (record.getIndex() <= getCommitIndexes(node)[partition]) {
-      return; // A snapshot covers it.
-    }
     for (RecordId dependency : listDependencies(record)) {
       checkCondition(
           getCommitIndexes(node)[dependency.partition()] >= dependency.index(),
@@ -103,7 +99,7 @@ public final class SitesFollowRules extends Invariant {
     }
     LogRecord earlier = recordsByPartition.get(partition).putIfAbsent(index, record);
     checkCondition(
-        earlier == null || earlier.equals(record) || hasForcedRecovery(),
+        earlier == null || earlier.equals(record) || hasForcedRecovery(partition),
         "S3: %s commits %s of partition %d, whose index belongs to %s",
         node,
         record,
@@ -146,7 +142,7 @@ public final class SitesFollowRules extends Invariant {
         for (RecordId dependency : listDependencies(record)) {
           checkCondition(
               dependency.index() <= cluster.getCommittedLog(dependency.partition()).getLastIndex()
-                  || hasForcedRecovery(),
+                  || hasForcedRecovery(dependency.partition()),
               "S2: the promotion keeps %s of partition %d without %s",
               record,
               partition,
@@ -196,13 +192,10 @@ public final class SitesFollowRules extends Invariant {
     }
   }
 
-  private boolean hasForcedRecovery() {
+  private boolean hasForcedRecovery(int partition) {
     return pair.getSites().stream()
-        .anyMatch(
-            site ->
-                IntStream.range(0, recordsByPartition.size())
-                    .mapToObj(site.getMap()::findConfig)
-                    .anyMatch(config -> config != null && config.forciblyRecovered()));
+        .map(site -> site.getMap().findConfig(partition))
+        .anyMatch(config -> config != null && config.forciblyRecovered());
   }
 
   private static List<RecordId> listDependencies(LogRecord record) {
