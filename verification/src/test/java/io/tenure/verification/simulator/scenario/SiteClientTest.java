@@ -155,6 +155,9 @@ class SiteClientTest {
 
     assertThatThrownBy(() -> cluster.awaitResult(acquisition))
         .hasMessageContaining("confirm-stopped");
+    // Nor is an acquisition retried that no write follows.
+    assertThatThrownBy(() -> cluster.awaitResult(sites.acquireLock(client, "lock")))
+        .hasMessageContaining("confirm-stopped");
     assertThat(Duration.ofNanos(cluster.getNanos() - startNanos)).isLessThan(Duration.ofSeconds(1));
   }
 
