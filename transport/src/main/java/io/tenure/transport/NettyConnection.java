@@ -247,6 +247,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     moving = false;
     if (failure != null) {
       closeAfterFailure(failure);
+    } else if (channel != null && !channel.isOpen()) {
+      // The deregistration of a closed channel removes its handlers before channelInactive.
+      closeWithReason(CloseReason.RESET, "connection closed by peer");
     } else {
       unflushedWrites = true; // The channel may hold output from before the move.
       flushFrames();

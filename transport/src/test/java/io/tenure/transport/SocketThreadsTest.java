@@ -152,6 +152,24 @@ class SocketThreadsTest {
     assertThat(runOnLoop(connection::isOpen)).isFalse();
   }
 
+  @Test
+  void reportsAPeersCloseThatThePollSeesJustBeforeTheDeregistration() throws Exception {
+    runOnLoop(
+        () -> {
+          var unused =
+              loop.submit(
+                  () -> {
+                    socket.close();
+                    return true;
+                  });
+          threads.setActiveCount(1);
+          connection.send(new Frame(new byte[0])); // The move starts in the task after the close.
+          return true;
+        });
+
+    assertThat(events.take()).isEqualTo(CloseReason.RESET);
+  }
+
   private void moveConnection(int activeCount) throws IOException {
     do {
       setActiveCount(activeCount);
