@@ -25,6 +25,8 @@ final class CallMonitor {
   /** A call reacts to a stall by this fraction of its timeout, whatever the delay estimate is. */
   private static final int TIMEOUT_DIVISOR = 4;
 
+  private static final long LATE_RENEWAL_NANOS = DelayEstimator.MAX_TIMEOUT_NANOS / 2;
+
   private final EventLoop loop;
   private final CallDispatcher dispatcher;
   private final CallTable calls;
@@ -199,6 +201,9 @@ final class CallMonitor {
       return call.priority == Call.Priority.URGENT
           || call.backoff == null
           || call.backoff.tryRetry(nowNanos, dispatcher.getLinks(call).getRetryTokens());
+    }
+    if (link != null && call.isRenewal() && hasWaited(call, LATE_RENEWAL_NANOS, nowNanos)) {
+      dispatcher.getLinks(call).checkLateRenewal(link, tick, nowNanos);
     }
     // Bulk data can make a link look suspected, so this comes first.
     if (hasWaited(call, links.getDelayEstimator().getTimeoutNanos(), nowNanos)

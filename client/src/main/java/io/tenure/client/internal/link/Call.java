@@ -233,7 +233,7 @@ public final class Call {
             || lastRefusal.code() == ErrorCode.DISK_FULL);
   }
 
-  boolean isRenewal() {
+  public boolean isRenewal() {
     return operation instanceof Operation.Renewal;
   }
 

@@ -130,6 +130,20 @@ final class GatewayConnector {
     bypassed = true;
   }
 
+  /** Returns the gateway to which a move would need no handshake, or null. */
+  @Nullable EndpointLink findStandby() {
+    for (EndpointLink gateway : gateways) {
+      if (gateway != current && isReady(gateway)) {
+        return gateway;
+      }
+    }
+    return null;
+  }
+
+  private static boolean isReady(EndpointLink gateway) {
+    return gateway.getMultiplexer() != null && !gateway.isSuspected() && !gateway.isDraining();
+  }
+
   /** Returns a channel, or null. Then {@code link} is opened when a gateway is ready. */
   @Nullable Connection openChannel(NodeLink link, long nowNanos) {
     Multiplexer multiplexer = addUser(link, nowNanos);
@@ -257,11 +271,7 @@ final class GatewayConnector {
   /** Moves to a ready gateway. Otherwise connects to the next, unless one is on its way. */
   private void selectGateway(long nowNanos) {
     for (EndpointLink gateway : gateways) {
-      if (gateway != current
-          && gateway.getMultiplexer() != null
-          && !gateway.isSuspected()
-          && !gateway.isProbePending()
-          && !gateway.isDraining()) {
+      if (gateway != current && isReady(gateway) && !gateway.isProbePending()) {
         moveTo(gateway, nowNanos);
         return;
       }

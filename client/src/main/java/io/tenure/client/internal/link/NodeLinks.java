@@ -71,6 +71,9 @@ public final class NodeLinks {
   /** The node or other gateway through which suspected nodes are tried. Null until then. */
   private @Nullable GatewayConnector forwarder;
 
+  /** Null until a renewal through a gateway is late. */
+  private @Nullable GatewayComparison gatewayComparison;
+
   private @Nullable PushListener pushListener;
   private @Nullable Supplier<List<Address>> endpointSupplier;
   private volatile UUID clusterId = Hello.ANY_CLUSTER;
@@ -280,6 +283,24 @@ public final class NodeLinks {
       gateway.markBypassed();
     }
     return forwardedLink.isHealthy();
+  }
+
+  /** Moves to the standby gateway if the late renewal on {@code link} waits for its own gateway. */
+  public void checkLateRenewal(NodeLink link, long tick, long nowNanos) {
+    GatewayConnector connector = link.getConnector();
+    if (gateway == null || connector == null || link.isForwarded()) {
+      return;
+    }
+    if (gatewayComparison == null) {
+      gatewayComparison = new GatewayComparison();
+    }
+    EndpointLink slowGateway = connector.getCurrent();
+    if (gatewayComparison.isBehind(slowGateway, gateway.findStandby(), tick, nowNanos)) {
+      Stream.of(gateway, urgentGateway)
+          .filter(Objects::nonNull)
+          .filter(user -> user.getCurrent().getAddress().equals(slowGateway.getAddress()))
+          .forEach(GatewayConnector::markBypassed);
+    }
   }
 
   /** Returns the link on which a stream reaches the node of {@code link}, forwarded if need be. */
