@@ -16,7 +16,7 @@ public final class PeerAddresses {
 
   /** Returns {@code forwarderAddress} unless {@code callerAddress} has the form {@code IP:PORT}. */
   public static String formatForwarded(String callerAddress, String forwarderAddress) {
-    return SOCKET_ADDRESS.matcher(callerAddress).matches()
+    return !callerAddress.isEmpty() && SOCKET_ADDRESS.matcher(callerAddress).matches()
         ? callerAddress + SEPARATOR + getHost(forwarderAddress)
         : forwarderAddress;
   }

@@ -176,7 +176,9 @@ final class WorkerSession extends CallerConnection {
 
   void removeChannel(ForwardedChannel channel, int nodeId) {
     channelCountsByNodeId[nodeId]--;
-    backloggedChannels.remove(channel);
+    if (!backloggedChannels.isEmpty()) {
+      backloggedChannels.remove(channel);
+    }
   }
 
   private void openChannel(ChannelOpen open) {

@@ -40,6 +40,8 @@ public final class Multiplexer {
   private final BitSet usedIndexes = new BitSet();
   private final Set<Channel> backloggedChannels = new LinkedHashSet<>();
   private @Nullable Channel[] channels = new Channel[0];
+
+  /** Counts the accepted channels that run with a bound credential. */
   private final Map<Integer, Integer> channelCountsByCredential = new HashMap<>(0);
 
   /**
@@ -75,7 +77,7 @@ public final class Multiplexer {
       boolean urgent,
       String callerAddress,
       ConnectionHandler handler) {
-    Channel channel = createChannel(credentialIndex, handler);
+    Channel channel = createChannel(handler);
     if (tryAddOpenedChannel(channel)) {
       connection.send(
           new ChannelOpen(channel.id, targetNodeId, credentialIndex, urgent, callerAddress));
@@ -85,7 +87,7 @@ public final class Multiplexer {
 
   /** Like {@link #openChannel}, for a single call without a handshake. */
   public Channel startChannel(ChannelStart start, ConnectionHandler handler) {
-    Channel channel = createChannel(start.credentialIndex(), handler);
+    Channel channel = createChannel(handler);
     channel.markStarted(start, /* isOpener= */ true);
     if (tryAddOpenedChannel(channel)) {
       connection.send(start.withChannel(channel.id, /* newKeep= */ false));
@@ -93,9 +95,9 @@ public final class Multiplexer {
     return channel;
   }
 
-  private Channel createChannel(int credentialIndex, ConnectionHandler handler) {
+  private Channel createChannel(ConnectionHandler handler) {
     long id = ++lastSerialNumber << INDEX_BITS | getIndex(usedIndexes.nextClearBit(0));
-    Channel channel = new Channel(this, id, credentialIndex, Principal.UNRESTRICTED, "");
+    Channel channel = new Channel(this, id, ChannelOpen.OWN_CREDENTIAL, Principal.UNRESTRICTED, "");
     channel.setHandler(handler);
     return channel;
   }
@@ -281,9 +283,13 @@ public final class Multiplexer {
     channels[index] = null;
     usedIndexes.clear(index);
     channelCount--;
-    channelCountsByCredential.computeIfPresent(
-        channel.credentialIndex, (unused, count) -> count == 1 ? null : count - 1);
-    backloggedChannels.remove(channel);
+    if (channel.credentialIndex != ChannelOpen.OWN_CREDENTIAL) {
+      channelCountsByCredential.computeIfPresent(
+          channel.credentialIndex, (unused, count) -> count == 1 ? null : count - 1);
+    }
+    if (!backloggedChannels.isEmpty()) { // An object's first hash is a call into the JVM.
+      backloggedChannels.remove(channel);
+    }
   }
 
   private void addChannel(int index, Channel channel) {
@@ -293,7 +299,9 @@ public final class Multiplexer {
     channels[index] = channel;
     usedIndexes.set(index);
     channelCount++;
-    channelCountsByCredential.merge(channel.credentialIndex, 1, Integer::sum);
+    if (channel.credentialIndex != ChannelOpen.OWN_CREDENTIAL) {
+      channelCountsByCredential.merge(channel.credentialIndex, 1, Integer::sum);
+    }
   }
 
   private @Nullable Channel findChannel(long channelId) {
