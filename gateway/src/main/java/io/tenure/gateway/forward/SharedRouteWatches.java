@@ -13,15 +13,18 @@ import io.tenure.runtime.CloseReason;
 import io.tenure.runtime.Connection;
 import io.tenure.runtime.ConnectionHandler;
 import io.tenure.runtime.EventLoop;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 
 /**
  * Watches a stalled partition at its replicas once for all clients. Under overload every client has
- * stalled calls, and their own watches would add to the load.
+ * stalled calls, and their own watches would add to the load. A zone's failure stalls every
+ * partition at once, so a tick or a map version revisits only those that it affects.
  */
 final class SharedRouteWatches {
   /** Further clients learn of a new primary from the map. */
@@ -36,9 +39,16 @@ final class SharedRouteWatches {
   private final ClusterMap map;
   private final Map<Integer, Map<Connection, Waiter>> waitersByPartition = new LinkedHashMap<>();
   private final Map<NodeConnection, NodeChannel> channelsByNode = new LinkedHashMap<>();
+
+  /**
+   * The nodes that lack watches, because their channel has closed or the map shows them as down.
+   */
+  private final BitSet unwatchedNodeIds = new BitSet();
+
   private int waiterCount;
   private long tickCount;
   private long answeredVersion;
+  private boolean wasPassive;
 
   SharedRouteWatches(EventLoop loop, NodeConnections nodes, ClusterMap map) {
     this.loop = loop;
@@ -56,18 +66,26 @@ final class SharedRouteWatches {
               .computeIfAbsent(watch.partition(), _ -> new LinkedHashMap<>())
               .put(client, new Waiter(watch, loop.getNanos() + RouteWatch.GATEWAY_LIFETIME_NANOS));
       waiterCount += previous == null ? 1 : 0;
-      watchReplicas(watch);
+      watchReplicas(watch, _ -> true);
     }
   }
 
-  /** Answers the watches that the gateway's own map has overtaken. */
+  /** Answers the watches that the gateway's own map has overtaken, and follows changed replicas. */
   void answerFromMap() {
-    if (answeredVersion != map.getVersion()) {
-      answeredVersion = map.getVersion();
-      for (int partition : List.copyOf(waitersByPartition.keySet())) {
+    if (answeredVersion == map.getVersion()) {
+      return;
+    }
+    long baseVersion = wasPassive ? 0 : answeredVersion; // A passive site's map answers no watch.
+    answeredVersion = map.getVersion();
+    wasPassive = map.getMode().site().isPassive();
+    for (int partition = 0; waiterCount > 0 && partition < map.getPartitionCount(); partition++) {
+      if (map.getConfigVersion(partition) > baseVersion
+          && waitersByPartition.containsKey(partition)) {
         RouteNotice notice = new RouteWatch(partition, 0).findNotice(map);
         if (notice != null) {
           sendNotice(notice);
+        } else {
+          watchReplicasAgain(partition, _ -> true);
         }
       }
     }
@@ -82,9 +100,7 @@ final class SharedRouteWatches {
         removeWaiters(partition, entry -> nowNanos >= entry.getValue().endNanos());
       }
     }
-    waitersByPartition
-        .values()
-        .forEach(waiters -> watchReplicas(waiters.values().iterator().next().watch()));
+    restoreLostWatches();
     if (waitersByPartition.isEmpty() && !channelsByNode.isEmpty()) {
       channelsByNode.values().forEach(node -> node.channel.close());
       channelsByNode.clear();
@@ -95,15 +111,40 @@ final class SharedRouteWatches {
     return waitersByPartition.isEmpty() && channelsByNode.isEmpty();
   }
 
+  private void restoreLostWatches() {
+    BitSet upNodeIds = new BitSet();
+    for (int nodeId : unwatchedNodeIds.stream().toArray()) {
+      NodeInfo node = map.findNode(nodeId);
+      upNodeIds.set(nodeId, node != null && node.up());
+    }
+    if (!upNodeIds.isEmpty()) {
+      unwatchedNodeIds.andNot(upNodeIds);
+      for (int partition : waitersByPartition.keySet()) {
+        watchReplicasAgain(partition, upNodeIds::get);
+      }
+    }
+  }
+
+  private void watchReplicasAgain(int partition, IntPredicate nodeIdFilter) {
+    Map<Connection, Waiter> waiters = waitersByPartition.get(partition);
+    if (waiters != null) {
+      watchReplicas(waiters.values().iterator().next().watch(), nodeIdFilter);
+    }
+  }
+
   /** The map may be older than the client's route, so its primary is asked too. */
-  private void watchReplicas(RouteWatch watch) {
+  private void watchReplicas(RouteWatch watch, IntPredicate nodeIdFilter) {
     PartitionConfig config = map.findConfig(watch.partition());
     for (Member member : config == null ? List.<Member>of() : config.inSync()) {
-      NodeInfo node = map.findNode(member.nodeId());
-      if (node != null) {
-        channelsByNode
-            .computeIfAbsent(nodes.getConnection(node, /* urgent= */ false), NodeChannel::new)
-            .sendWatch(watch);
+      if (nodeIdFilter.test(member.nodeId())) {
+        NodeInfo node = map.findNode(member.nodeId());
+        if (node != null && node.up()) {
+          channelsByNode
+              .computeIfAbsent(nodes.getConnection(node, /* urgent= */ false), NodeChannel::new)
+              .sendWatch(watch);
+        } else {
+          unwatchedNodeIds.set(member.nodeId());
+        }
       }
     }
   }
@@ -118,6 +159,7 @@ final class SharedRouteWatches {
           }
           return due;
         });
+    watchReplicasAgain(notice.config().partition(), _ -> true);
   }
 
   private void removeWaiters(int partition, Predicate<Map.Entry<Connection, Waiter>> selector) {
@@ -168,6 +210,7 @@ final class SharedRouteWatches {
     @Override
     public void onClose(CloseReason reason, String detail) {
       channelsByNode.remove(node, this);
+      unwatchedNodeIds.set(node.getNodeId());
     }
   }
 }

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A mutable copy of the cluster's nodes and partition configurations. Not thread-safe. */
 public final class ClusterMap {
-  private final Map<Integer, NodeInfo> nodesById = new TreeMap<>();
+  private final Map<Integer, NodeInfo> nodesById = new HashMap<>();
+  private final Map<Integer, NodeInfo> sortedNodes = new TreeMap<>();
   private final Map<Integer, Long> nodeVersions = new HashMap<>();
   private final @Nullable PartitionConfig[] configs;
   private final long[] configVersions;
@@ -54,7 +55,7 @@ public final class ClusterMap {
 
   /** Returns the nodes in order of id. */
   public Collection<NodeInfo> getNodes() {
-    return Collections.unmodifiableCollection(nodesById.values());
+    return Collections.unmodifiableCollection(sortedNodes.values());
   }
 
   /** Returns whether every partition has running in-sync members on at least two hosts. */
@@ -86,11 +87,13 @@ public final class ClusterMap {
     }
     if (update.baseVersion() == 0) {
       nodesById.clear(); // The other site's map has other nodes.
+      sortedNodes.clear();
     }
     version = update.version();
     mode = update.mode();
     for (NodeInfo node : update.nodes()) {
       nodesById.put(node.id(), node);
+      sortedNodes.put(node.id(), node);
       nodeVersions.put(node.id(), version);
     }
     for (PartitionConfig config : update.configs()) {
@@ -102,13 +105,7 @@ public final class ClusterMap {
 
   /** Returns the update that brings a map at {@code knownVersion} to this one. */
   public MapUpdate createUpdate(long knownVersion) {
-    // A version of an earlier term may be the other site's.
-    long baseVersion =
-        knownVersion > SiteState.getFirstNumber(SiteState.getTermOf(version)) ? knownVersion : 0;
-    List<NodeInfo> changedNodes =
-        nodesById.values().stream()
-            .filter(node -> nodeVersions.getOrDefault(node.id(), version) > baseVersion)
-            .toList();
+    long baseVersion = selectBaseVersion(knownVersion);
     List<PartitionConfig> changedConfigs = new ArrayList<>();
     for (int partition = 0; partition < configs.length; partition++) {
       PartitionConfig config = configs[partition];
@@ -116,6 +113,27 @@ public final class ClusterMap {
         changedConfigs.add(config);
       }
     }
-    return new MapUpdate(baseVersion, version, configs.length, changedNodes, changedConfigs, mode);
+    return new MapUpdate(
+        baseVersion, version, configs.length, listChangedNodes(baseVersion), changedConfigs, mode);
+  }
+
+  /** Returns the version that last changed the partition's configuration, or 0 if it has none. */
+  public long getConfigVersion(int partition) {
+    return configVersions[partition];
+  }
+
+  /** A version of an earlier term may be the other site's, so its update is the whole map. */
+  long selectBaseVersion(long knownVersion) {
+    return knownVersion > SiteState.getFirstNumber(SiteState.getTermOf(version)) ? knownVersion : 0;
+  }
+
+  List<NodeInfo> listChangedNodes(long baseVersion) {
+    List<NodeInfo> changedNodes = new ArrayList<>();
+    for (NodeInfo node : sortedNodes.values()) {
+      if (nodeVersions.getOrDefault(node.id(), version) > baseVersion) {
+        changedNodes.add(node);
+      }
+    }
+    return changedNodes;
   }
 }

@@ -4,6 +4,7 @@ import io.tenure.runtime.ByteWriter;
 import io.tenure.runtime.Message;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes an update once for all receivers that have the same version of a map. */
 public final class MapUpdateCache {
@@ -12,6 +13,9 @@ public final class MapUpdateCache {
   private final ClusterMap map;
   private final Map<MapRequest, EncodedUpdate> updatesByRequest = new HashMap<>();
   private long cachedVersion;
+
+  /** Null until a client asks for routes. */
+  private @Nullable RouteLog routeLog;
 
   public MapUpdateCache(ClusterMap map) {
     this.map = map;
@@ -34,8 +38,13 @@ public final class MapUpdateCache {
   }
 
   private EncodedUpdate encodeUpdate(MapRequest request) {
-    MapUpdate update = map.createUpdate(request.knownVersion());
-    return new EncodedUpdate(request.routesOnly() ? RouteUpdate.create(update) : update);
+    if (!request.routesOnly()) {
+      return new EncodedUpdate(map.createUpdate(request.knownVersion()));
+    }
+    if (routeLog == null) {
+      routeLog = new RouteLog(map);
+    }
+    return new EncodedUpdate(routeLog.createUpdate(request.knownVersion()));
   }
 
   /** The bytes of a {@link MapUpdate} or a {@link RouteUpdate}. */

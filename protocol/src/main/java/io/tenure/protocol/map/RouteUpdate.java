@@ -10,7 +10,6 @@ import io.tenure.runtime.MalformedDataException;
 import io.tenure.runtime.Message;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 
 /**
  * What a client needs of a {@link MapUpdate}. It is a fraction of the size, and its routes are read
@@ -48,16 +47,7 @@ public record RouteUpdate(
 
   public static RouteUpdate create(MapUpdate update) {
     ByteWriter writer = new ByteWriter();
-    RouteVisitor encoder =
-        (partition, primaryEpoch, primary, firstSecondary, secondSecondary, recoveryIndex) -> {
-          writer.writeVarInt(partition);
-          writer.writeVarLong(primaryEpoch);
-          writer.writeVarInt(primary + 1);
-          writer.writeVarInt(firstSecondary + 1);
-          writer.writeVarInt(secondSecondary + 1);
-          writer.writeVarLong(recoveryIndex);
-        };
-    update.configs().forEach(config -> visitConfig(config, encoder));
+    update.configs().forEach(config -> encodeRoute(config, writer));
     return new RouteUpdate(
         update.baseVersion(),
         update.version(),
@@ -67,22 +57,45 @@ public record RouteUpdate(
         update.mode().site().peerEndpoints());
   }
 
+  /** Appends one element of {@link #routes}. */
+  static void encodeRoute(PartitionConfig config, ByteWriter writer) {
+    visitConfig(
+        config,
+        (partition, primaryEpoch, primary, firstSecondary, secondSecondary, recoveryIndex) -> {
+          writer.writeVarInt(partition);
+          writer.writeVarLong(primaryEpoch);
+          writer.writeVarInt(primary + 1);
+          writer.writeVarInt(firstSecondary + 1);
+          writer.writeVarInt(secondSecondary + 1);
+          writer.writeVarLong(recoveryIndex);
+        });
+  }
+
   /** Passes the route of {@code config}, whose secondaries are in-sync members if it has enough. */
   public static void visitConfig(PartitionConfig config, RouteVisitor visitor) {
-    int primary = config.primary().nodeId();
-    int[] secondaries =
-        Stream.concat(config.inSync().stream().map(Member::nodeId), config.assigned().stream())
-            .mapToInt(Integer::intValue)
-            .filter(nodeId -> nodeId != primary)
-            .distinct()
-            .toArray();
+    int firstSecondary = findSecondary(config, PartitionConfig.NO_NODE);
     visitor.visitRoute(
         config.partition(),
         config.primaryEpoch(),
-        primary,
-        secondaries.length > 0 ? secondaries[0] : PartitionConfig.NO_NODE,
-        secondaries.length > 1 ? secondaries[1] : PartitionConfig.NO_NODE,
+        config.primary().nodeId(),
+        firstSecondary,
+        findSecondary(config, firstSecondary),
         config.forciblyRecovered() ? config.generationIndex() : 0);
+  }
+
+  private static int findSecondary(PartitionConfig config, int excludedNodeId) {
+    int primary = config.primary().nodeId();
+    for (Member member : config.inSync()) {
+      if (member.nodeId() != primary && member.nodeId() != excludedNodeId) {
+        return member.nodeId();
+      }
+    }
+    for (int nodeId : config.assigned()) {
+      if (nodeId != primary && nodeId != excludedNodeId) {
+        return nodeId;
+      }
+    }
+    return PartitionConfig.NO_NODE;
   }
 
   public void visitRoutes(RouteVisitor visitor) {
