@@ -67,10 +67,15 @@ Less inlining at 32,500 per core, beside the default on an idle machine, with 0.
 | Default | 5.0; 3.5 | 13.9; 13.8 |
 | Less inlining | 5.1; 4.0 | 13.8; 14.3 |
 
-## Decision
+## The first decision
 
 - Nodes keep ZGC, without a cache. Shenandoah costs more than its cache saves, so it was not run in the production shape. No JDK later than 25 is available from Debian or conda-forge.
 - Less inlining may cost a saturated loop a few percent, so only `tenure dev` uses it, when its nodes outnumber the CPUs. A host's nodes share one JVM, and so compile once.
 - Short commands do gain from a cache, which is [a step of the installation](command-latency.md#start-up).
 
 **The target of no failed call is missed.** The remaining failures were not traced; they may be the client's shedder, which goes on refusing calls that wait 150 ms once it has started.
+
+## Small compilation units
+
+The first profile of a cold node (production shape, seconds 3 to 8, a busy machine) was flat. 53% of the loop's samples were in C1's code, which counts every call and branch, 23% in C2's and 2% in the interpreter.
+C2 had half a CPU, and completed only 15 methods a second. It inlined whole request paths: `ClientSession.onFrame` took it 2.7 s of wall time, and twelve methods 58% of its first 27 s. A third of its time was register allocation.

@@ -31,6 +31,10 @@ final class IterationPacer {
   private static final long CONTENDED_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final double MIN_CONTENDED_REQUESTS_PER_SECOND = 1_500;
 
+  // At a low rate that period rarely has two frames for one peer, so it is stretched.
+  private static final int MAX_STRETCH_FACTOR = 4;
+  private static final int REQUESTS_PER_STRETCHED_PERIOD = 16;
+
   /** A moving average of the period that the waits for a CPU justify. */
   private long contendedPeriodNanos;
 
@@ -65,8 +69,15 @@ final class IterationPacer {
       windowRequestCount = 0;
       windowStartNanos = nowNanos;
     }
-    long periodNanos = isContended() ? contendedPeriodNanos : MIN_PERIOD_NANOS;
+    long periodNanos = isContended() ? computeStretchedPeriodNanos() : MIN_PERIOD_NANOS;
     return pacing ? Math.max(nowNanos, startNanos + periodNanos - TIMER_SLACK_NANOS) : nowNanos;
+  }
+
+  private long computeStretchedPeriodNanos() {
+    long fullPeriodNanos =
+        (long) (REQUESTS_PER_STRETCHED_PERIOD * 1e9 / Math.max(1, unpacedRequestsPerSecond));
+    return Math.max(
+        contendedPeriodNanos, Math.min(fullPeriodNanos, MAX_STRETCH_FACTOR * contendedPeriodNanos));
   }
 
   private void completeWindow(double requestsPerSecond) {

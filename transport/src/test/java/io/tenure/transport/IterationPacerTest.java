@@ -51,12 +51,20 @@ class IterationPacerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"15, 100", "200, 1000", "5000, 2000"})
+  @CsvSource({"15, 100", "200, 4000", "5000, 6400"})
   void pacesALowRateByTheWaitForACpu(long waitMicros, long expectedPeriodMicros) {
     recordCpuWaits(waitMicros * 1000);
     countIterations(SECOND_NANOS / 2, this::countArrivalsAtLowRate);
     assertThat(countIterations(SECOND_NANOS, this::countArrivalsAtLowRate))
         .isCloseTo(1_000_000 / expectedPeriodMicros, withinPercentage(5));
+  }
+
+  @Test
+  void stretchesNoPeriodAtAHighRate() {
+    recordCpuWaits(200_000);
+    countIterations(SECOND_NANOS / 2, elapsedNanos -> elapsedNanos / 20_000);
+    assertThat(countIterations(SECOND_NANOS, elapsedNanos -> elapsedNanos / 20_000))
+        .isCloseTo(1_000, withinPercentage(5));
   }
 
   @Test
