@@ -141,6 +141,21 @@ Object runCommand(JsonNode command) throws Exception {
       return encodeEntries(
           client.getAll(command.path("keys").valueStream().map(JsonNode::asText).toList()));
     }
+    case "put_all" -> {
+      return client.putAll(
+          command
+              .path("keys")
+              .valueStream()
+              .collect(Collectors.toMap(JsonNode::asText, name -> value)));
+    }
+    case "delete_all" -> {
+      return client
+          .deleteAll(command.path("keys").valueStream().map(JsonNode::asText).toList())
+          .values()
+          .stream()
+          .filter(result -> result.existed())
+          .count();
+    }
     case "swap" -> {
       return encodeEntries(
           client

@@ -91,6 +91,10 @@ class Adapter:
                 return encode_entries(self.client.get_all_atomically(command["keys"]))
             case "get_all":
                 return encode_entries(self.client.get_all(command["keys"]))
+            case "put_all":
+                return self.client.put_all(dict.fromkeys(command["keys"], value))
+            case "delete_all":
+                return self.client.delete_all(command["keys"])
             case "swap":
                 transaction = self.client.begin_transaction().if_value(key, bytes.fromhex(command["expected"]))
                 transaction.get(key).get(key + "count").put(key, value).increment(key + "count", **bounds)

@@ -1,8 +1,11 @@
-"""Batch gets, and the listings of locks and consumers, in every client."""
+"""Batches, and the listings of locks and consumers, in every client."""
 
 import uuid
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 
+import pytest
 from cluster import wait_until
 from test_clients import count_waiters, expect_error, read_values
 
@@ -27,6 +30,38 @@ def test_batch_get_exceeds_the_size_of_one_response(client, observer, key):
         observer.put(name, value)
     entries = client.call("get_all", keys=[f"{key}absent/{index}" for index in range(8)] + list(values))
     assert {name: bytes.fromhex(entry["value"]) for name, entry in entries.items()} == values
+
+
+@pytest.mark.parametrize(("key_count", "value"), [(2500, b"\xff"), (6, b"\xff" * 2**20)], ids=["small", "large"])
+def test_batch_writes_apply_once_through_a_lost_response(client, observer, proxy, key_count, value):
+    prefix = uuid.uuid4().hex
+    keys = [f"{prefix}/{index}" for index in range(key_count)]
+    with closing(observer.read_feed(prefix=prefix)) as batches:
+        cursor = next(batches).cursor
+    proxy.mode = "disconnect"
+    versions = client.call("put_all", keys=keys, value=value.hex())
+    assert {entry.key: (entry.value, entry.version) for entry in observer.scan(prefix)} == {
+        key: (value, versions[key]) for key in keys
+    }
+    assert client.call("delete_all", keys=[*keys, keys[0], prefix]) == key_count
+    batches = observer.read_feed(cursor=cursor, prefix=prefix, until_caught_up=True)
+    assert Counter(change.kind for batch in batches for change in batch.changes) == {
+        "put": key_count,
+        "delete": key_count,
+    }
+    assert (client.call("put_all", keys=[]), client.call("delete_all", keys=[])) == ({}, 0)
+    with expect_error("invalid_argument"):
+        client.call("put_all", keys=[keys[0], ""])
+    assert observer.get(keys[0]) is None
+
+
+def test_batch_writes_complete_through_failover(client, observer, fail_over):
+    prefix = uuid.uuid4().hex
+    keys = [f"{prefix}/{index}" for index in range(5000)]
+    fail_over(keys[0])
+    versions = client.call("put_all", keys=keys)
+    assert {entry.key: entry.version for entry in observer.scan(prefix)} == versions
+    assert versions.keys() == set(keys)
 
 
 def test_lock_info_has_grants_and_waiters(client, observer, key):

@@ -14,7 +14,6 @@ import (
 const (
 	firstPageSize = 1000
 	maxPageSize   = 10_000
-	maxBatchKeys  = 1000
 	// The body is a value, and the headers have its version and TTL. Other responses are JSON.
 	rawEntryType = "application/vnd.tenure.entry"
 )
@@ -125,31 +124,6 @@ func (c *Client) Get(ctx context.Context, key string) (*Entry, error) {
 	}
 	entry := response.decodeEntry()
 	return &entry, nil
-}
-
-// GetAll reads any number of keys, each at its own instant, and returns those that exist.
-func (c *Client) GetAll(ctx context.Context, keys ...string) (map[string]Entry, error) {
-	for _, key := range keys {
-		if err := checkUTF8(key); err != nil {
-			return nil, err
-		}
-	}
-	entries := make(map[string]Entry, len(keys))
-	for len(keys) > 0 {
-		var response struct {
-			Keys      []encodedEntry
-			ReadCount int `json:"read_count"`
-		}
-		body := fields{"keys": keys[:min(len(keys), maxBatchKeys)]}
-		if err := c.call(ctx, request{method: "POST", target: "/v1/batch-gets", body: body.encodeJSON(), repeatable: true}, &response); err != nil {
-			return nil, err
-		}
-		for _, entry := range response.Keys {
-			entries[entry.Key] = entry.decodeEntry()
-		}
-		keys = keys[response.ReadCount:]
-	}
-	return entries, nil
 }
 
 // GetAllAtomically reads up to 128 keys of any partitions at one instant, and returns those that exist.

@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from functools import partial
 from typing import Self, TypeVar, Unpack
 
+from ._batch import delete_keys, list_unique_keys, put_values, read_keys
 from ._clock import read_clock
 from ._consumer import ConsumerInstance, ConsumerOptions, Shard, ShardBatch
 from ._feed import FeedOptions, encode_feed_options, open_stream, read_batches
@@ -53,7 +54,6 @@ DEFAULT_TTL = 10
 FIRST_PAGE_SIZE = 1000
 MAX_PAGE_SIZE = 10_000
 MAX_LOCK_PAGE_SIZE = 1000
-MAX_BATCH_KEYS = 1000
 # A grant that was never returned has no holder, and expires with its lease.
 REPEATED_WAIT_CODES = {"lock_held", "not_found", "stale_token", "lease_not_found", "outcome_unknown"}
 
@@ -129,15 +129,15 @@ class Client:
 
     def get_all(self, keys: Iterable[str]) -> dict[str, Entry]:
         """Reads any number of `keys`, each at its own instant, and returns those that exist in their order."""
-        unique_keys = list_unique_keys(keys)
-        entries: dict[str, Entry] = {}
-        read_count = 0
-        while read_count < len(unique_keys):
-            body = {"keys": unique_keys[read_count : read_count + MAX_BATCH_KEYS]}
-            response = self._transport.call("POST", "/v1/batch-gets", body, repeatable=True)
-            entries.update((fields["key"], decode_entry(fields)) for fields in response["keys"])
-            read_count += response["read_count"]
-        return entries
+        return read_keys(self._transport, list_unique_keys(keys))
+
+    def put_all(self, values: Mapping[str, bytes | str]) -> dict[str, int]:
+        """Stores any number of `values`, not atomically, and returns their versions."""
+        return put_values(self._transport, values)
+
+    def delete_all(self, keys: Iterable[str]) -> int:
+        """Deletes any number of `keys`, not atomically, and returns how many existed."""
+        return delete_keys(self._transport, list_unique_keys(keys))
 
     def get_all_atomically(self, keys: Iterable[str]) -> dict[str, Entry]:
         """Reads up to 128 `keys` of any partitions at one instant, and returns those that exist."""
@@ -526,12 +526,6 @@ def decode_job(lock: Lock, grant: Json) -> Job:
     return Job(
         grant["key"], decode_value(grant), grant["version"], lock, grant.get("attempt", 0), ttl=decode_ttl(grant)
     )
-
-
-def list_unique_keys(keys: Iterable[str]) -> list[str]:
-    if isinstance(keys, str):
-        raise TypeError(f"keys must be a collection of keys, but is the string {keys!r}")
-    return list(dict.fromkeys(keys))
 
 
 def encode_fence(lock: Lock | None) -> Json:

@@ -102,7 +102,13 @@ def omit_none(fields: Json) -> Json:
 
 
 def encode_value(value: bytes | str) -> bytes:
+    if isinstance(value, bytes):
+        return value
     return value.encode() if isinstance(value, str) else bytes(memoryview(value))
+
+
+def encode_base64(value: bytes | str) -> str:
+    return base64.b64encode(encode_value(value)).decode()
 
 
 def decode_value(fields: Json) -> bytes:
@@ -128,11 +134,15 @@ def decode_error(fields: Json) -> TenureError:
 
 
 def decode_changes(fields: Json) -> list[Change]:
-    changes = []
-    for change in fields["changes"]:
-        known_fields = {name: change[name] for name in Change.__annotations__ if name in change}
-        known_fields["value"] = decode_value(change)
-        if "transaction_partitions" in change:
-            known_fields["transaction_partitions"] = tuple(change["transaction_partitions"])
-        changes.append(Change(**known_fields))
-    return changes
+    return [decode_change(change) for change in fields["changes"]]
+
+
+def decode_change(fields: Json) -> Change:
+    # The constructor of a frozen dataclass takes most of a feed's time. Absent fields get the defaults of the class.
+    change = object.__new__(Change)
+    attributes = vars(change)
+    attributes.update(fields, value=decode_value(fields))
+    attributes.pop("value_base64", None)
+    if "transaction_partitions" in fields:
+        attributes["transaction_partitions"] = tuple(fields["transaction_partitions"])
+    return change

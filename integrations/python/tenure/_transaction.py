@@ -1,11 +1,10 @@
 """The transaction builder."""
 
-import base64
 from typing import Self
 
 from ._lease import Lease, get_lease_id
 from ._lock import Hold, Lock
-from ._model import Commit, Json, decode_entry, encode_value, omit_none, to_milliseconds
+from ._model import Commit, Json, decode_entry, encode_base64, omit_none, to_milliseconds
 from ._transport import Transport
 
 
@@ -78,7 +77,3 @@ class Transaction:
             lock._released = True
         values = {key: entry and decode_entry(entry) for key, entry in response.get("values", {}).items()}
         return Commit(response["version"], response.get("counters", {}), values, response.get("transaction_id"))
-
-
-def encode_base64(value: bytes | str) -> str:
-    return base64.b64encode(encode_value(value)).decode()

@@ -170,6 +170,14 @@ func (a *adapter) runCommand(ctx context.Context, c command) (any, error) {
 	case "get_all":
 		entries, err := a.client.GetAll(ctx, c.Keys...)
 		return encodeEntries(entries), err
+	case "put_all":
+		values := map[string][]byte{}
+		for _, key := range c.Keys {
+			values[key] = value
+		}
+		return a.client.PutAll(ctx, values)
+	case "delete_all":
+		return a.client.DeleteAll(ctx, c.Keys...)
 	case "swap":
 		expected, _ := hex.DecodeString(c.Expected)
 		commit, err := a.client.BeginTransaction().IfValue(c.Key, expected).Get(c.Key).Get(c.Key+"count").

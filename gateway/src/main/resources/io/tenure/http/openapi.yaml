@@ -121,6 +121,47 @@ paths:
                   keys: {type: array, items: {$ref: '#/components/schemas/Key'}}
                   read_count: {type: integer, minimum: 1, description: 'Below the number of requested keys if their values exceed 8 MiB. Request the others again.'}
         default: {$ref: '#/components/responses/Error'}
+  /v1/batch-writes:
+    post:
+      operationId: writeKeys
+      summary: Put and delete distinct keys of any partitions, not atomically. After outcome_unknown, a retry with the same idempotency key completes the batch.
+      parameters: [{$ref: '#/components/parameters/IdempotencyKey'}, {$ref: '#/components/parameters/FirstAttempt'}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [operations]
+              properties:
+                operations:
+                  description: Their keys and values may have 4 MiB together.
+                  type: array
+                  minItems: 1
+                  maxItems: 1000
+                  items:
+                    description: Either delete, or put with value or value_base64.
+                    type: object
+                    additionalProperties: false
+                    properties:
+                      put: {type: string}
+                      value: {type: string}
+                      value_base64: {type: string, contentEncoding: base64}
+                      delete: {type: string}
+      responses:
+        '200':
+          description: Every operation is applied.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [versions, deleted]
+                properties:
+                  versions: {type: array, description: 'The new version of each put, and 0 for each delete.', items: {type: integer, format: int64}}
+                  deleted: {type: integer, description: How many of the deleted keys existed.}
+        default: {$ref: '#/components/responses/Error'}
   /v1/counters/{key}:
     parameters: [{name: key, in: path, required: true, schema: {type: string}}]
     post:

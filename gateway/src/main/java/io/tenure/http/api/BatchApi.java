@@ -6,6 +6,7 @@ import io.tenure.client.system.Conversions;
 import io.tenure.client.system.OperationClient;
 import io.tenure.http.server.Exchange;
 import io.tenure.http.server.Json;
+import io.tenure.http.server.Parameters;
 import io.tenure.http.server.Route;
 import io.tenure.protocol.Limits;
 import io.tenure.protocol.request.Operation;
@@ -15,7 +16,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** The route that reads many keys, each at its own instant. */
+/** The routes that read or write many keys, not atomically. */
 public final class BatchApi {
   private static final int MAX_KEY_COUNT = 1000;
 
@@ -35,7 +36,17 @@ public final class BatchApi {
   }
 
   public List<Route> listRoutes() {
-    return List.of(Route.create("POST", "/v1/batch-gets", this::getKeys));
+    return List.of(
+        Route.create("POST", "/v1/batch-gets", this::getKeys),
+        Route.create("POST", "/v1/batch-writes", this::writeKeys));
+  }
+
+  private void writeKeys(Exchange exchange) {
+    List<Parameters> operations = exchange.parseBody("operations").getObjects("operations");
+    Limits.checkRange("number of operations", operations.size(), 1, MAX_KEY_COUNT);
+    BatchWrite batch = new BatchWrite(exchange, clients.getOperationClient(exchange), operations);
+    exchange.reserveValue(batch.getCallCount() * CALL_OVERHEAD_BYTES);
+    exchange.sendJson(batch.commitParts());
   }
 
   /**

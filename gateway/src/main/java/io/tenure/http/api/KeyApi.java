@@ -289,11 +289,11 @@ public final class KeyApi {
         LeaseApi.getLeaseId(options));
   }
 
-  private static String getValueField(Parameters fields) {
+  static String getValueField(Parameters fields) {
     return fields.hasField("value_base64") ? "value_base64" : "value";
   }
 
-  private static byte[] parseValue(Parameters fields) {
+  static byte[] parseValue(Parameters fields) {
     return fields.hasField("value_base64")
         ? decodeBase64(fields.getText("value_base64"))
         : encodeField(fields, "value");

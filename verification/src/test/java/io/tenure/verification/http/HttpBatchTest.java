@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -58,6 +59,51 @@ class HttpBatchTest {
     }
 
     assertThat(foundKeys).isEqualTo(largeKeys);
+  }
+
+  @Test
+  void appliesARepeatedBatchOnceAlsoBeyondOneTransactionPerPartition() throws IOException {
+    List<String> keys = new ArrayList<>(createKeys("{written}/", 300));
+    keys.addAll(createKeys("written/", 100));
+    node.expectSuccess("PUT", "/v1/keys/old", "");
+    String body =
+        keys.stream()
+            .map(key -> "{'put': '%s', 'value': '%s'}".formatted(key, key))
+            .collect(
+                Collectors.joining(
+                    ", ", "{'operations': [", ", {'delete': 'old'}, {'delete': 'absent'}]}"));
+    ApiClient caller = node.withIdempotencyKey("batch");
+
+    JsonNode response = caller.expectSuccess("POST", "/v1/batch-writes", body);
+    JsonNode rows = node.expectSuccess("POST", "/v1/batch-gets", encodeKeys(keys)).get("keys");
+    node.expectSuccess("PUT", "/v1/keys/old", "new");
+
+    assertThat(rows.findValuesAsText("value")).isEqualTo(keys);
+    assertThat(response.get("versions"))
+        .hasSize(keys.size() + 2)
+        .startsWith(rows.findValues("version").toArray(JsonNode[]::new));
+    assertThat(response.get("deleted").asInt()).isEqualTo(1);
+    assertThat(caller.expectSuccess("POST", "/v1/batch-writes", body)).isEqualTo(response);
+    assertThat(node.getJson("/v1/keys/old").get("value").asText()).isEqualTo("new");
+  }
+
+  @Test
+  void writesNothingOfABatchWithAnInvalidOperation() throws IOException {
+    for (String operation :
+        List.of(
+            "{'delete': 'first'}",
+            "{'delete': ''}",
+            "{'put': 'second'}",
+            "{'put': 'second', 'value': '', 'ttl_ms': 1}",
+            "{'put': 'second', 'value': '%s'}".formatted("x".repeat((1 << 20) + 1)))) {
+      node.expectError(
+          400,
+          "invalid_argument",
+          "POST",
+          "/v1/batch-writes",
+          "{'operations': [{'put': 'first', 'value': ''}, %s]}".formatted(operation));
+    }
+    node.expectError(404, "not_found", "GET", "/v1/keys/first", "");
   }
 
   @Test

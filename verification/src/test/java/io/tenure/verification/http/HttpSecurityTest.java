@@ -114,6 +114,13 @@ class HttpSecurityTest {
         403,
         "not_authorized",
         "POST",
+        "/v1/batch-writes",
+        "{'operations': [{'put': 'jobs/batch', 'value': ''}, {'delete': 'secret'}]}");
+    worker.expectError(404, "not_found", "GET", "/v1/keys/jobs/batch", "");
+    worker.expectError(
+        403,
+        "not_authorized",
+        "POST",
         "/v1/transactions",
         "{'operations': [{'delete': 'secret'}]}");
   }
