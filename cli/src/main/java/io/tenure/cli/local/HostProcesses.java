@@ -64,10 +64,12 @@ record HostProcesses(ClusterFile file, ClusterFile.Host host, Path dataDirectory
         new LocalProcess(
             dataDirectory.resolve("manager"),
             file.getManagerAddress(host),
-            // As in the launcher: the optimizing compiler would take the CPU of a node's loop.
+            // As in the launcher: the optimizing compiler would take the CPU of a node's loop,
+            // and a new leader's classes would start a full collection.
             List.of(
                 "-XX:+UseSerialGC",
                 "-Xmx" + MemoryPlan.MANAGER_HEAP_BYTES,
+                "-XX:MetaspaceSize=128m",
                 "-XX:Tier4InvocationThreshold=200000",
                 "-XX:Tier4MinInvocationThreshold=24000",
                 "-XX:Tier4CompileThreshold=600000",

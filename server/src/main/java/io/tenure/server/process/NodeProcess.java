@@ -147,6 +147,7 @@ public final class NodeProcess extends ServerProcess {
         return;
       }
     }
+    long openStartNanos = BootClock.getNanos();
     directory.completeLoad(context.clusterId());
     CompletableFuture<LinuxThread> loopThread = loop.submit(LinuxThread::getCurrentThread);
     CompletableFuture<NodeAssembly> assembly =
@@ -169,11 +170,11 @@ public final class NodeProcess extends ServerProcess {
     parts = started;
     readRecovery = null;
     LOG.info(
-        "{} of cluster {} is listening on {} with data in {}",
+        "{} of cluster {} has opened its stores in {}, which took {} ms",
         config.name(),
         context.clusterId(),
-        config.listenAddress(),
-        config.dataDirectory());
+        config.dataDirectory(),
+        TimeUnit.NANOSECONDS.toMillis(BootClock.getNanos() - openStartNanos));
     RecoveryEventLog eventLog = new RecoveryEventLog(context.counters());
     while (!stopRequest.isDone()) {
       runtime.awaitAny(

@@ -55,6 +55,24 @@ class GatewayRulesTest extends GatewayScenario {
   }
 
   @Test
+  void opensNoConnectionToANodeThatWaitsForAManagerLeader() {
+    SimulatedNode primary = cluster.getPrimary(0);
+    cluster.partitionNetwork(List.of(primary), cluster.getManagers());
+    primary.kill();
+    FrameRules.Rule hellos =
+        rules.countFrames(
+            frame ->
+                frame.type() == FrameTypes.HELLO && frame.target().equals(primary.getMachine()));
+    primary.start();
+    cluster.awaitResult(worker.putAsync("key", "value"));
+    cluster.runFor(ofSeconds(3));
+
+    assertThat(hellos.getMatchCount()).isZero();
+    cluster.healNetwork();
+    cluster.awaitHealthy();
+  }
+
+  @Test
   void exitsOnceItsClientsHaveMoved() {
     gateway.shutDown();
     cluster.runUntil(() -> !gateway.isAlive(), ofMillis(200));
