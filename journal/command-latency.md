@@ -39,3 +39,5 @@ pay for it at every start. So it is a step of the installation, `tenure create-c
 | Without a cache | 0.96 to 1.24 |
 | A cache whose training opens a socket (five runs, earlier) | 0.64 to 0.83 |
 | A cache whose training runs a `get` against a silent socket, and so loads the client too | 0.50 to 0.62 |
+
+Five runs each on 0.3.0, on two busy cores that also ran the cluster, took 1.14 to 1.57 s without the cache and 0.67 to 0.82 s with it.
