@@ -25,6 +25,7 @@ const (
 	defaultAttemptTimeout = 5 * time.Second
 	// A retry allows for an upload at this rate, because socket buffers hide its progress.
 	minUploadBytesPerSecond = 50_000
+	maxPreallocatedBytes    = 16 << 20
 )
 
 // Error is a failed call. Code is the HTTP API's "error"; only "outcome_unknown" may have had an effect.
@@ -212,7 +213,10 @@ func (c *Client) attemptCall(ctx context.Context, index int64, r request, result
 		return err
 	}
 	defer response.Body.Close()
-	content, err := io.ReadAll(idleTimeoutReader{response.Body, timer, timeout})
+	// A buffer that grows while it is read costs more than the transfer of a large value.
+	buffer := bytes.NewBuffer(make([]byte, 0, min(max(response.ContentLength, 0), maxPreallocatedBytes)+bytes.MinRead))
+	_, err = buffer.ReadFrom(idleTimeoutReader{response.Body, timer, timeout})
+	content := buffer.Bytes()
 	if entry, isEntry := result.(*encodedEntry); err == nil && isEntry && response.Header.Get("Content-Type") == rawEntryType {
 		err = entry.decodeRaw(response.Header, content)
 	} else if err == nil {
