@@ -20,11 +20,32 @@ public final class RenewalScheduler {
   /** Bounds the time for which a round takes the event loops of the client and of a node. */
   private static final int MAX_ROUND_LEASES = 4096;
 
+  /**
+   * From this many leases on, a round has only the partitions of one group. That takes no more
+   * calls, and spares the nodes a burst with a call for every partition.
+   */
+  private static final int MIN_GROUPED_LEASES = 128;
+
+  private static final int GROUP_COUNT = 8;
+
   /** A lease that is being renewed. */
   public abstract static class Entry {
+    /** Null unless this entry stays in the rounds of another. */
+    private @Nullable Group fixedGroup;
+
     private @Nullable Round round;
     private @Nullable Entry previous;
     private @Nullable Entry next;
+
+    protected abstract int getPartition();
+
+    /** Lets this entry's later renewals share the rounds of {@code other}. */
+    protected final void joinGroupOf(Entry other) {
+      if (other.round != null) {
+        fixedGroup = other.round.group;
+        other.fixedGroup = fixedGroup;
+      }
+    }
 
     /** Runs at the time of the renewal, when this entry is no longer scheduled. */
     protected abstract void renewOnSchedule();
@@ -38,16 +59,24 @@ public final class RenewalScheduler {
     }
   }
 
+  /** The rounds of some partitions. */
+  private static final class Group {
+    final NavigableMap<Long, Round> roundsByTime = new TreeMap<>();
+    @Nullable Round lastJoinedRound;
+  }
+
   private final class Round {
+    final Group group;
     final long dueNanos;
     final ScheduledTask timer;
     @Nullable Entry first;
     @Nullable Entry last;
     int entryCount;
 
-    Round(long dueNanos) {
+    Round(Group group, long dueNanos) {
+      this.group = group;
       this.dueNanos = dueNanos;
-      this.timer = loop.schedule(dueNanos - loop.getNanos(), () -> runRound(dueNanos));
+      this.timer = loop.schedule(dueNanos - loop.getNanos(), () -> runRound(group, dueNanos));
     }
 
     boolean isWithin(long earliestNanos, long latestNanos) {
@@ -60,8 +89,8 @@ public final class RenewalScheduler {
   }
 
   private final EventLoop loop;
-  private final NavigableMap<Long, Round> roundsByTime = new TreeMap<>();
-  private @Nullable Round lastJoinedRound;
+  private final List<Group> groups = new ArrayList<>(1);
+  private int entryCount;
 
   RenewalScheduler(EventLoop loop) {
     this.loop = loop;
@@ -69,12 +98,16 @@ public final class RenewalScheduler {
 
   /** Schedules the only renewal of {@code entry} between two times, inclusive. */
   public void scheduleRenewal(Entry entry, long earliestNanos, long latestNanos) {
-    if (entry.round != null && entry.round.isWithin(earliestNanos, latestNanos)) {
+    Group group = entry.fixedGroup != null ? entry.fixedGroup : selectGroup(entry);
+    if (entry.round != null
+        && (entry.fixedGroup == null || entry.round.group == group)
+        && entry.round.isWithin(earliestNanos, latestNanos)) {
       return;
     }
     cancelRenewal(entry);
-    Round round = selectRound(earliestNanos, latestNanos);
-    lastJoinedRound = round;
+    Round round = selectRound(group, earliestNanos, latestNanos);
+    group.lastJoinedRound = round;
+    entryCount++;
     entry.round = round;
     entry.previous = round.last;
     if (round.last == null) {
@@ -104,6 +137,7 @@ public final class RenewalScheduler {
     entry.round = null;
     entry.previous = null;
     entry.next = null;
+    entryCount--;
     if (--round.entryCount == 0) {
       round.timer.cancel();
       removeRound(round);
@@ -112,29 +146,41 @@ public final class RenewalScheduler {
 
   void closeLeases() {
     List<Entry> entries = new ArrayList<>();
-    for (Round round : roundsByTime.values()) {
-      for (Entry entry = round.first; entry != null; entry = entry.next) {
-        entries.add(entry);
+    for (Group group : groups) {
+      for (Round round : group.roundsByTime.values()) {
+        for (Entry entry = round.first; entry != null; entry = entry.next) {
+          entries.add(entry);
+        }
       }
     }
     entries.forEach(Entry::closeLease);
   }
 
+  private Group selectGroup(Entry entry) {
+    int index = entryCount < MIN_GROUPED_LEASES ? 0 : entry.getPartition() % GROUP_COUNT;
+    while (groups.size() <= index) {
+      groups.add(new Group());
+    }
+    return groups.get(index);
+  }
+
   /** A new round gets a random time, so that clients that start together do not renew together. */
-  private Round selectRound(long earliestNanos, long latestNanos) {
+  private Round selectRound(Group group, long earliestNanos, long latestNanos) {
+    Round lastJoinedRound = group.lastJoinedRound;
     if (lastJoinedRound != null && lastJoinedRound.canTake(earliestNanos, latestNanos)) {
       return lastJoinedRound;
     }
-    Map.Entry<Long, Round> latest = roundsByTime.floorEntry(latestNanos);
+    Map.Entry<Long, Round> latest = group.roundsByTime.floorEntry(latestNanos);
     if (latest != null && latest.getValue().canTake(earliestNanos, latestNanos)) {
       return latest.getValue();
     }
-    return roundsByTime.computeIfAbsent(
-        loop.getRandom().nextLong(earliestNanos, latestNanos + 1), Round::new);
+    return group.roundsByTime.computeIfAbsent(
+        loop.getRandom().nextLong(earliestNanos, latestNanos + 1),
+        dueNanos -> new Round(group, dueNanos));
   }
 
-  private void runRound(long dueNanos) {
-    Round round = Objects.requireNonNull(roundsByTime.get(dueNanos));
+  private void runRound(Group group, long dueNanos) {
+    Round round = Objects.requireNonNull(group.roundsByTime.get(dueNanos));
     removeRound(round);
     for (Entry entry; (entry = round.first) != null; ) {
       cancelRenewal(entry);
@@ -142,10 +188,10 @@ public final class RenewalScheduler {
     }
   }
 
-  private void removeRound(Round round) {
-    roundsByTime.remove(round.dueNanos, round);
-    if (lastJoinedRound == round) {
-      lastJoinedRound = null;
+  private static void removeRound(Round round) {
+    round.group.roundsByTime.remove(round.dueNanos, round);
+    if (round.group.lastJoinedRound == round) {
+      round.group.lastJoinedRound = null;
     }
   }
 }

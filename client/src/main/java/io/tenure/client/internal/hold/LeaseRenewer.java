@@ -136,6 +136,11 @@ final class LeaseRenewer extends RenewalScheduler.Entry {
     return leaseId;
   }
 
+  @Override
+  protected int getPartition() {
+    return LeaseIds.getPartition(leaseId);
+  }
+
   long getPeriodNanos() {
     return periodNanos;
   }
@@ -196,6 +201,7 @@ final class LeaseRenewer extends RenewalScheduler.Entry {
     long renewalNanos = other.getRenewalNanos();
     if (renewing
         && renewalNanos <= getEarliestRenewalNanos(lastSendNanos) + getRenewalWindowNanos()) {
+      joinGroupOf(other);
       scheduleRenewal(renewalNanos, renewalNanos);
     }
   }
