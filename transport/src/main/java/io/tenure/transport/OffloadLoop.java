@@ -31,6 +31,7 @@ final class OffloadLoop {
   private final NettyEventLoop loop;
   private final IoBackend backend;
 
+  private final DirectFrameCache frameCache = new DirectFrameCache();
   private @Nullable EventLoopGroup group;
   private long probeStartNanos;
   private volatile boolean probePending;
@@ -57,7 +58,7 @@ final class OffloadLoop {
                 return;
               }
               channel.pipeline().replace(connection, null, new EventForwarder(connection));
-              channel.pipeline().addFirst(new YieldingHandler());
+              channel.pipeline().addFirst(new YieldingHandler()).addLast(frameCache);
               target
                   .register(channel)
                   .addListener(
@@ -83,6 +84,7 @@ final class OffloadLoop {
   void close() {
     if (group != null) {
       group.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
+      frameCache.clear();
     }
   }
 
