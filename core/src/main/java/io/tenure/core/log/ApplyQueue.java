@@ -15,6 +15,11 @@ final class ApplyQueue {
   /** A log's records are due this long after the first of them has committed. */
   static final long DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
+  /** The delay on a node with so many logs that most get only a few records a second. */
+  static final long LONG_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  static final int MIN_LONG_DELAY_LOGS = 1024;
+
   /** A step ends after this many records, plus twice the number deferred since the last step. */
   static final int MIN_STEP_RECORDS = 32;
 
@@ -30,9 +35,10 @@ final class ApplyQueue {
     this.loop = loop;
   }
 
-  /** Adds a log that is not in this queue. */
-  void addLog(ReplicaLog log) {
-    entries.add(new Entry(log, loop.getNanos() + DELAY_NANOS));
+  /** Adds a log that is not in this queue, on a node with {@code logCount} logs. */
+  void addLog(ReplicaLog log, int logCount) {
+    long delayNanos = logCount < MIN_LONG_DELAY_LOGS ? DELAY_NANOS : LONG_DELAY_NANOS;
+    entries.add(new Entry(log, loop.getNanos() + delayNanos));
   }
 
   void countDeferredRecords(long recordCount) {

@@ -444,7 +444,7 @@ public final class ReplicaLog {
       deferredIndex = targetIndex;
       if (!inApplyQueue) {
         inApplyQueue = true;
-        logs.applyQueue.addLog(this);
+        logs.applyQueue.addLog(this, logs.getLogCount());
       }
     }
   }

@@ -45,6 +45,18 @@ class ApplyQueueTest {
   }
 
   @Test
+  void defersRecordsForLongerOnNodeWithManyLogs() {
+    IntStream.range(1, ApplyQueue.MIN_LONG_DELAY_LOGS).forEach(this::createSecondaryLog);
+    ReplicaLog log = createSecondaryLog(0);
+    commitRecord(log, LogRecord.Kind.EFFECTS, 10);
+    runTick(DELAY.multipliedBy(2));
+    assertThat(log.getAppliedIndex()).isZero();
+
+    runTick(Duration.ofNanos(ApplyQueue.LONG_DELAY_NANOS));
+    assertThat(log.getAppliedIndex()).isEqualTo(1);
+  }
+
+  @Test
   void appliesDeferredRecordsWhenRoleEnds() {
     ReplicaLog log = createSecondaryLog(0);
     commitRecord(log, LogRecord.Kind.EFFECTS, 10);
