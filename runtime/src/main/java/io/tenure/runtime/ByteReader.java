@@ -14,8 +14,8 @@ import java.util.function.Function;
  * and allocates in proportion to the input.
  */
 public final class ByteReader {
-  private final byte[] array;
-  private final int limit;
+  private byte[] array;
+  private int limit;
   private int offset;
 
   public ByteReader(byte[] array) {
@@ -23,6 +23,11 @@ public final class ByteReader {
   }
 
   public ByteReader(byte[] array, int offset, int length) {
+    setRange(array, offset, length);
+  }
+
+  /** Starts to decode another range, which spares a hot path a new reader. */
+  public void setRange(byte[] array, int offset, int length) {
     this.array = array;
     this.offset = Objects.checkFromIndexSize(offset, length, array.length);
     this.limit = offset + length;

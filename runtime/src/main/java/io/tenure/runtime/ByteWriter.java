@@ -26,6 +26,9 @@ public final class ByteWriter {
   /** In each byte of a variable-length integer, the bit that says that another byte follows. */
   static final long CONTINUATION_BITS = 0x8080808080808080L;
 
+  /** For a longer text, the JDK's encoder is faster than a loop. */
+  private static final int MAX_SHORT_TEXT_LENGTH = 32;
+
   private byte[] array;
   private int size;
 
@@ -118,7 +121,26 @@ public final class ByteWriter {
   }
 
   public void writeString(String text) {
-    writeBytes(text.getBytes(StandardCharsets.UTF_8));
+    if (text.length() > MAX_SHORT_TEXT_LENGTH || !tryWriteAscii(text)) {
+      writeBytes(text.getBytes(StandardCharsets.UTF_8));
+    }
+  }
+
+  /** Writes a short text without a temporary array, or nothing if it is not ASCII. */
+  private boolean tryWriteAscii(String text) {
+    int length = text.length();
+    ensureRemaining(1 + length);
+    int allBits = 0;
+    for (int i = 0; i < length; i++) {
+      allBits |= text.charAt(i);
+      array[size + 1 + i] = (byte) text.charAt(i);
+    }
+    if (allBits > Byte.MAX_VALUE) {
+      return false;
+    }
+    array[size] = (byte) length;
+    size += 1 + length;
+    return true;
   }
 
   public void writeUuid(UUID value) {
@@ -165,7 +187,8 @@ public final class ByteWriter {
     size = Objects.checkIndex(newSize, size + 1);
   }
 
-  private void ensureRemaining(int byteCount) {
+  /** Makes {@link #getArray} at least {@code byteCount} longer than {@link #getSize}. */
+  public void ensureRemaining(int byteCount) {
     if (array.length - size < byteCount) {
       array = Arrays.copyOf(array, Math.max(Math.addExact(size, byteCount), array.length * 2));
     }

@@ -578,7 +578,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         partialFrame.appendBytes(array, offset, limit - offset);
         return;
       }
-      deliverFrame(array, offset, frameBytes);
+      deliverFrame(buffers.openFrame(offset, frameBytes));
       offset += frameBytes;
     }
     if (open) {
@@ -596,7 +596,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     if (frame.countMissingBytes() == 0) {
       partialFrame = null;
       try {
-        deliverFrame(frame.getContent().getArray(), 0, frame.getContent().getSize());
+        deliverFrame(
+            new ByteReader(frame.getContent().getArray(), 0, frame.getContent().getSize()));
       } finally {
         frame.release();
       }
@@ -614,7 +615,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     return frameBytes;
   }
 
-  private void deliverFrame(byte[] array, int typeOffset, int frameBytes) {
+  private void deliverFrame(ByteReader frame) {
     if (handler == null || loop.isStopped()) {
       return;
     }
@@ -623,8 +624,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       loop.getPacer().countRequest();
     }
     try {
-      handler.onFrame(
-          array[typeOffset] & 0xFF, new ByteReader(array, typeOffset + 1, frameBytes - 1));
+      handler.onFrame(frame.readByte(), frame);
     } catch (MalformedDataException exception) {
       throw exception;
     } catch (Throwable exception) {

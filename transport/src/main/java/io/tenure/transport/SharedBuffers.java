@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
+import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -19,6 +20,7 @@ final class SharedBuffers {
   private final ByteBuf socketBuffer =
       Unpooled.unreleasableBuffer(Unpooled.wrappedBuffer(ByteBuffer.allocateDirect(READ_BYTES)));
   private final byte[] decodeArray = new byte[READ_BYTES];
+  private final ByteReader frameReader = new ByteReader(decodeArray);
   private final ArrayDeque<ByteWriter> pooledWriters = new ArrayDeque<>();
   private int pooledBytes;
 
@@ -46,6 +48,12 @@ final class SharedBuffers {
   /** Returns the array from which complete frames are decoded. */
   byte[] getDecodeArray() {
     return decodeArray;
+  }
+
+  /** Returns a reader of a range of {@link #getDecodeArray}. It is valid until the next call. */
+  ByteReader openFrame(int offset, int byteCount) {
+    frameReader.setRange(decodeArray, offset, byteCount);
+    return frameReader;
   }
 
   ByteWriter acquireWriter() {

@@ -7,7 +7,6 @@ import io.tenure.core.admission.MemoryPool;
 import io.tenure.core.state.StateService;
 import io.tenure.core.store.LogStore;
 import io.tenure.protocol.log.LogRecord;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -20,19 +19,14 @@ import java.util.concurrent.TimeUnit;
 public final class ReplicaLogs {
   private static final long LATENCY_EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** It repeats the index and size, because the record has left the CPU's cache after a sync. */
-  private record UnsyncedRecord(
-      ReplicaLog log, LogRecord record, long index, int byteCount, long sequence) {}
-
   final ApplyQueue applyQueue;
 
   private final NodeContext node;
   private final LogStore store;
   private final StateService states;
   private final Map<Integer, ReplicaLog> logsByPartition = new TreeMap<>();
-  private final ArrayDeque<UnsyncedRecord> unsyncedRecords = new ArrayDeque<>();
+  private final UnsyncedRecords unsyncedRecords = new UnsyncedRecords();
   private final List<ReplicaLog> syncedLogs = new ArrayList<>();
-  private long unsyncedBytes;
   private long appliedBytes;
   private long syncStartNanos;
   private long averageSyncNanos;
@@ -69,12 +63,12 @@ public final class ReplicaLogs {
   }
 
   public long getUnsyncedBytes() {
-    return unsyncedBytes;
+    return unsyncedRecords.getByteCount();
   }
 
   /** Returns an id of the oldest record that awaits its sync, or {@link ProgressTimer#IDLE}. */
   public long getOldestUnsyncedId() {
-    return unsyncedRecords.isEmpty() ? ProgressTimer.IDLE : unsyncedRecords.element().sequence + 1;
+    return unsyncedRecords.isEmpty() ? ProgressTimer.IDLE : unsyncedRecords.getFirstSequence() + 1;
   }
 
   /** Returns the size of all records that this process has applied. */
@@ -117,9 +111,7 @@ public final class ReplicaLogs {
       averageSyncNanos = getSyncLatencyNanos(node.loop().getNanos());
       syncStartNanos = node.loop().getNanos();
     }
-    unsyncedRecords.add(
-        new UnsyncedRecord(log, record, record.getIndex(), record.getSize(), sequence));
-    unsyncedBytes += record.getSize();
+    unsyncedRecords.addRecord(log, record, sequence);
     node.counters().increment(Counters.Event.RECORDS_APPENDED);
     node.counters().add(Counters.Event.BYTES_APPENDED, record.getSize());
   }
@@ -135,11 +127,11 @@ public final class ReplicaLogs {
         (nowNanos - syncStartNanos - averageSyncNanos) / (averageSyncNanos == 0 ? 1 : 4);
     syncStartNanos = nowNanos;
     while (hasSyncedRecord(syncedSequence)) {
-      UnsyncedRecord entry = unsyncedRecords.remove();
-      unsyncedBytes -= entry.byteCount;
-      if (entry.log.markSynced(entry.record, entry.index)) {
-        syncedLogs.add(entry.log);
+      ReplicaLog log = unsyncedRecords.getFirstLog();
+      if (log.markSynced(unsyncedRecords.getFirstRecord(), unsyncedRecords.getFirstIndex())) {
+        syncedLogs.add(log);
       }
+      unsyncedRecords.removeFirst();
     }
     syncedLogs.forEach(ReplicaLog::reportSync);
     syncedLogs.clear();
@@ -147,6 +139,6 @@ public final class ReplicaLogs {
   }
 
   private boolean hasSyncedRecord(long syncedSequence) {
-    return !unsyncedRecords.isEmpty() && unsyncedRecords.element().sequence <= syncedSequence;
+    return !unsyncedRecords.isEmpty() && unsyncedRecords.getFirstSequence() <= syncedSequence;
   }
 }

@@ -2,6 +2,7 @@ package io.tenure.core.node;
 
 import io.tenure.core.admission.Admission;
 import io.tenure.core.admission.FairQueue;
+import io.tenure.protocol.request.Mutation;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,8 @@ final class CallFlow extends FairQueue.Flow {
 
   static final long TARGET_DELAY_NANOS =
       TimeUnit.MILLISECONDS.toNanos(Admission.RETRY_DELAY_MILLIS);
+
+  private static final int ANNOUNCED_CALL_COUNT = 24;
 
   private final CallerQueue owner;
   private final FairQueue queue;
@@ -78,6 +81,27 @@ final class CallFlow extends FairQueue.Flow {
 
   @Override
   protected int serveNext() {
-    return first == null ? IDLE : owner.serveCall(this, first);
+    if (first == null) {
+      return IDLE;
+    }
+    if (!first.announced) {
+      announceNextCalls();
+    }
+    return owner.serveCall(this, first);
+  }
+
+  /**
+   * The objects of a backlog have left the CPU's cache. The first loop only follows the list, so
+   * that the misses of the requests overlap with it.
+   */
+  private void announceNextCalls() {
+    int count = 0;
+    for (PendingCall call = first; call != null && count < ANNOUNCED_CALL_COUNT; call = call.next) {
+      owner.queues.prefetchedSum += call.getRequest().operation() instanceof Mutation ? 1 : 0;
+      count++;
+    }
+    for (PendingCall call = first; call != null && count-- > 0; call = call.next) {
+      owner.queues.announceCall(call);
+    }
   }
 }

@@ -7,6 +7,7 @@ import io.tenure.core.admission.Caller;
 import io.tenure.core.admission.CommitWindow;
 import io.tenure.core.admission.FairQueue;
 import io.tenure.core.admission.WorkClass;
+import io.tenure.core.state.StateService;
 import io.tenure.protocol.access.Principal;
 import io.tenure.runtime.Connection;
 import io.tenure.runtime.EventLoop;
@@ -25,6 +26,8 @@ final class CallQueues {
   /** About a hundred small calls. */
   private static final int LONG_QUEUE_BYTES = 64 << 10;
 
+  private static final int BACKLOG_BYTES = 2 * LONG_QUEUE_BYTES;
+
   final EventLoop loop;
   final Admission admission;
   final Counters counters;
@@ -33,6 +36,10 @@ final class CallQueues {
   /** Evaluates, parks or redirects a call that has left its queue. */
   final Consumer<PendingCall> router;
 
+  /** Keeps the compiler from removing the loads that only fill the CPU's cache. */
+  long prefetchedSum;
+
+  private final StateService states;
   private final Map<String, Map<CallKind, FairQueue>> queuesByPrincipal = new HashMap<>();
   private List<ResponseBuffer> watchedBuffers = new ArrayList<>();
   private long callerCount;
@@ -47,7 +54,8 @@ final class CallQueues {
 
   private boolean expiryDeferred;
 
-  CallQueues(NodeContext context, Consumer<PendingCall> router) {
+  CallQueues(NodeContext context, StateService states, Consumer<PendingCall> router) {
+    this.states = states;
     this.loop = context.loop();
     this.admission = context.admission();
     this.counters = context.counters();
@@ -117,6 +125,14 @@ final class CallQueues {
     expiryDeferred = false;
   }
 
+  /**
+   * Lets the state load what {@code call} needs into the CPU's cache, together with other calls.
+   */
+  void announceCall(PendingCall call) {
+    call.announced = true;
+    states.announceOperation(call.getRequest().partition(), call.getRequest().operation());
+  }
+
   void addQueuedBytes(long byteCount) {
     queuedBytes += byteCount;
   }
@@ -132,6 +148,11 @@ final class CallQueues {
   /** Returns whether the queues can explain a delay, which otherwise is a stall of the loop. */
   boolean hasLongQueue() {
     return queuedBytes > LONG_QUEUE_BYTES;
+  }
+
+  /** Returns whether a new call's rows would leave the CPU's cache before its turn. */
+  boolean hasBacklog() {
+    return queuedBytes > BACKLOG_BYTES;
   }
 
   /** Gives {@code buffer} the next tick. */

@@ -66,7 +66,7 @@ final class ClientGateway implements Acceptor.Service {
     this.manager = manager;
     this.map = replicas.getMap();
     this.mapRequests = new MapRequests(context, map);
-    this.queues = new CallQueues(context, this::routeCall);
+    this.queues = new CallQueues(context, replicas.getStates(), this::routeCall);
     this.forwardedCallers = new ForwardedCallers(context.admission().memory());
     this.parkedCalls = new ParkedCalls(this::refuseCall);
     this.routeWatches = new RouteWatches(context.admission().scheduler(), map, mapRequests);
@@ -144,7 +144,9 @@ final class ClientGateway implements Acceptor.Service {
         requestCounts[request.partition()]++;
         traffic.countRequest(request.partition(), request.operation(), call.owner.trafficSubject);
       }
-      replicas.getStates().announceOperation(request.partition(), request.operation());
+      if (!queues.hasBacklog()) {
+        queues.announceCall(call);
+      }
       call.owner.admitCall(call);
     } else {
       call.owner.sendResponse(request, refusal);

@@ -36,6 +36,10 @@ final class PendingCall implements ClientCall {
   @Nullable PendingCall next;
 
   boolean validated;
+
+  /** Whether the state has been asked to prefetch what this call needs. */
+  boolean announced;
+
   long queuedNanos;
 
   /** When the call was first parked, or zero. */

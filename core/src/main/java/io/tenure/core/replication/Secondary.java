@@ -194,7 +194,8 @@ public final class Secondary {
     }
     boolean usedAges = log.getAges().isStarted();
     long endIndex = append.previous().index();
-    for (LogRecord record : records) {
+    for (int i = 0; i < records.size(); i++) {
+      LogRecord record = records.get(i);
       if (record.getPreviousIndex() != endIndex) {
         throw new MalformedDataException(
             "%s does not follow index %d in its append".formatted(record, endIndex));
@@ -211,7 +212,8 @@ public final class Secondary {
     }
     getTimeExchange().prepareRecords(append, matchedIndex);
     long lastIndexBefore = log.getLastIndex();
-    for (LogRecord record : records) {
+    for (int i = 0; i < records.size(); i++) {
+      LogRecord record = records.get(i);
       if (record.getIndex() > lastIndexBefore) {
         log.appendRecord(record, record.getIndex() <= append.commitIndex());
       }

@@ -6,7 +6,9 @@ import io.tenure.runtime.ByteWriter;
 import io.tenure.runtime.Connection;
 import io.tenure.runtime.MalformedDataException;
 import io.tenure.runtime.Message;
+import java.util.Arrays;
 import java.util.List;
+import net.jpountz.lz4.LZ4Compressor;
 import net.jpountz.lz4.LZ4Exception;
 import net.jpountz.lz4.LZ4Factory;
 
@@ -33,17 +35,31 @@ public record FeedChanges(List<IndexRange> ranges, int plainBytes, byte[] payloa
   private static final int MIN_COMPRESSED_BYTES = 512;
   private static final int MAX_LZ4_RATIO = 255;
 
+  /** Up to this size, changes are compressed into the unused end of their reused buffer. */
+  private static final int MAX_BUFFERED_BYTES = 512 << 10;
+
   /** Creates a frame from {@code changes}, compressed if that saves at least an eighth. */
   public static FeedChanges create(List<IndexRange> ranges, ByteWriter changes) {
     int plainBytes = changes.getSize();
     if (plainBytes >= MIN_COMPRESSED_BYTES) {
-      byte[] compressed =
-          LZ4Factory.fastestInstance().fastCompressor().compress(changes.getArray(), 0, plainBytes);
+      byte[] compressed = compressChanges(changes);
       if (compressed.length <= plainBytes - plainBytes / 8) {
         return new FeedChanges(ranges, plainBytes, compressed);
       }
     }
     return new FeedChanges(ranges, plainBytes, changes.toByteArray());
+  }
+
+  private static byte[] compressChanges(ByteWriter changes) {
+    LZ4Compressor compressor = LZ4Factory.fastestInstance().fastCompressor();
+    int plainBytes = changes.getSize();
+    if (plainBytes > MAX_BUFFERED_BYTES) {
+      return compressor.compress(changes.getArray(), 0, plainBytes);
+    }
+    changes.ensureRemaining(compressor.maxCompressedLength(plainBytes));
+    byte[] array = changes.getArray();
+    int compressedBytes = compressor.compress(array, 0, plainBytes, array, plainBytes);
+    return Arrays.copyOfRange(array, plainBytes, plainBytes + compressedBytes);
   }
 
   /** Decompresses the payload if needed, and returns a reader at the first change. */

@@ -13,6 +13,7 @@ import java.util.Arrays;
  */
 public final class EffectReader {
   private static final EffectKind[] KINDS = EffectKind.values();
+  private static final byte[] NO_BYTES = {};
 
   private final ByteReader reader;
   private EffectKind kind = EffectKind.PUT;
@@ -31,6 +32,18 @@ public final class EffectReader {
    */
   public EffectReader(ByteReader reader) {
     this.reader = reader;
+  }
+
+  /** Creates a reader for {@link #openRecord}. */
+  public EffectReader() {
+    this(new ByteReader(NO_BYTES));
+  }
+
+  /** Moves before the first effect of a record of any kind, and returns this reader. */
+  public EffectReader openRecord(LogRecord record) {
+    int offset = record.getEffectsOffset();
+    reader.setRange(record.getBytes(), offset, record.getSize() - offset);
+    return this;
   }
 
   /** Moves to the next effect, or returns false at the end. */

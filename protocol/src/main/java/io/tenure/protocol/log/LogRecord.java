@@ -37,22 +37,31 @@ public final class LogRecord {
   private static final Kind[] KINDS = Kind.values();
 
   private final byte[] bytes;
+
+  /** The array's length, which is in another cache line. */
+  private final int size;
+
   private final Kind kind;
   private final long index;
   private final long primaryEpoch;
   private final long timeMicros;
   private final int bodyOffset;
 
+  /** 0 until {@link #getEffectsOffset} has run. Threads that race store the same value. */
+  private int effectsOffset;
+
   /** Wraps {@code bytes} without a copy, and decodes the header. */
   public LogRecord(byte[] bytes) {
     ByteReader reader = new ByteReader(bytes);
     this.bytes = bytes;
+    this.size = bytes.length;
     this.kind = reader.readEnum(KINDS);
     this.index = reader.readVarLong();
     this.primaryEpoch = reader.readVarLong();
     this.timeMicros = reader.readVarLong();
     readPreviousIndex(reader, kind, index);
     this.bodyOffset = kind == Kind.EFFECTS ? reader.getOffset() : bytes.length;
+    this.effectsOffset = kind == Kind.EFFECTS ? 0 : bytes.length;
   }
 
   /** Writes the start of a record, which the body follows. */
@@ -196,11 +205,33 @@ public final class LogRecord {
   }
 
   public int getSize() {
-    return bytes.length;
+    return size;
   }
 
   public ByteReader openBody() {
     return new ByteReader(bytes, bodyOffset, bytes.length - bodyOffset);
+  }
+
+  /** Makes {@code reader} decode the body. */
+  public void openBody(ByteReader reader) {
+    reader.setRange(bytes, bodyOffset, bytes.length - bodyOffset);
+  }
+
+  /** Returns the start of the effects. The first call decodes, and so checks, the cause. */
+  int getEffectsOffset() {
+    int offset = effectsOffset;
+    if (offset == 0) {
+      ByteReader body = openBody();
+      RecordBody.Cause.decode(body);
+      offset = body.getOffset();
+      effectsOffset = offset;
+    }
+    return offset;
+  }
+
+  /** Notes that the effects are the last {@code effectBytes}, so that no reader must find them. */
+  public void setEffectBytes(int effectBytes) {
+    effectsOffset = bytes.length - effectBytes;
   }
 
   /** Writes the record with its length. */

@@ -15,11 +15,7 @@ public final class RecordBody {
 
   /** Returns a reader of the effects of a record of any kind. There may be none. */
   public static EffectReader openEffects(LogRecord record) {
-    ByteReader body = record.openBody();
-    if (record.getKind() == LogRecord.Kind.EFFECTS) {
-      Cause.decode(body);
-    }
-    return new EffectReader(body);
+    return new EffectReader().openRecord(record);
   }
 
   /** Returns whether {@code effect} is a put or a grant, and release 0.1.0 wrote {@code record}. */

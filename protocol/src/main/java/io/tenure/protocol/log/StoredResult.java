@@ -26,6 +26,8 @@ public final class StoredResult {
   private static final int WRITTEN_WITH_COUNTERS = 13;
   private static final int WRITTEN_WITH_READ_ROWS = 17;
 
+  private static final ErrorCode[] ERROR_CODES = ErrorCode.values();
+
   private StoredResult() {}
 
   public static void encodeOptional(@Nullable Result result, ByteWriter writer) {
@@ -95,7 +97,7 @@ public final class StoredResult {
       case LEASE_GRANTED -> new Result.LeaseGranted(reader.readVarLong(), reader.readVarLong(), 0);
       case QUEUED -> new Result.Queued(reader.readVarLong(), 0, 0);
       case QUEUED_WITH_CLAIM_ID -> new Result.Queued(reader.readVarLong(), reader.readVarLong(), 0);
-      case FAILURE -> new Result.Failure(reader.readEnum(ErrorCode.values()), reader.readString());
+      case FAILURE -> new Result.Failure(reader.readEnum(ERROR_CODES), reader.readString());
       case CONFLICT -> decodeConflict(reader);
       default -> throw new MalformedDataException("unknown stored result type " + type);
     };
@@ -137,7 +139,7 @@ public final class StoredResult {
 
   private static Result.Conflict decodeConflict(ByteReader reader) {
     return new Result.Conflict(
-        reader.readEnum(ErrorCode.values()),
+        reader.readEnum(ERROR_CODES),
         reader.readString(),
         reader.readVarInt() - 1,
         reader.readVarLong(),

@@ -24,6 +24,8 @@ public record CallOrigin(long primaryEpoch, long clockMillis) implements Compara
   }
 
   public static CallOrigin decode(ByteReader reader) {
-    return new CallOrigin(reader.readVarLong(), reader.readVarLong());
+    long primaryEpoch = reader.readVarLong();
+    long clockMillis = reader.readVarLong();
+    return primaryEpoch == 0 && clockMillis == 0 ? NONE : new CallOrigin(primaryEpoch, clockMillis);
   }
 }

@@ -40,6 +40,10 @@ public final class OperationValidator {
    * @throws IllegalArgumentException if a limit is exceeded or they span partitions
    */
   public static int validateOperation(Operation operation, int partitionCount) {
+    if (operation instanceof Operation.Get get) { // The commonest call allocates no validator.
+      checkKeyLength("key", get.key());
+      return Slots.getPartition(get.key(), partitionCount);
+    }
     OperationValidator validator = new OperationValidator(partitionCount);
     validator.checkOperation(
         operation instanceof Mutation.Put put && Origins.isOrigin(put.leaseId())
@@ -49,9 +53,7 @@ public final class OperationValidator {
   }
 
   private void checkOperation(Operation operation) {
-    if (operation instanceof Operation.Get get) {
-      checkKey("key", get.key());
-    } else if (operation instanceof Mutation.Put put) {
+    if (operation instanceof Mutation.Put put) {
       checkPut(put);
     } else if (operation instanceof Mutation.Delete delete) {
       checkKey("key", delete.key());
@@ -319,11 +321,15 @@ public final class OperationValidator {
   }
 
   private void checkKeySize(String parameter, byte[] key) {
+    checkKeyLength(parameter, key);
+    byteCount += key.length;
+  }
+
+  private static void checkKeyLength(String parameter, byte[] key) {
     if (key.length == 0
         || key.length > Limits.MAX_KEY_BYTES) { // Avoids the concatenation for a valid key.
       Limits.checkRange(parameter + " size in bytes", key.length, 1, getMaxKeyBytes(key));
     }
-    byteCount += key.length;
   }
 
   /** A backup and a restore name the rows of jobs. */

@@ -46,11 +46,12 @@ public record ReleaseSecret(long value) {
 
   /** Returns the stored form, which {@code sha256} computes. */
   public long computeHash(MessageDigest sha256) {
-    return value == 0
-        ? NO_HASH
-        : ByteBuffer.wrap(sha256.digest(ByteBuffer.allocate(Long.BYTES).putLong(value).array()))
-                .getLong()
-            | 1;
+    if (value == 0) {
+      return NO_HASH;
+    }
+    ByteWriter input = new ByteWriter(Long.BYTES);
+    input.writeLong(value);
+    return new ByteReader(sha256.digest(input.getArray())).readLong() | 1;
   }
 
   void encode(ByteWriter writer) {

@@ -5,7 +5,6 @@ import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.log.EffectReader;
 import io.tenure.protocol.log.LogPosition;
 import io.tenure.protocol.log.LogRecord;
-import io.tenure.protocol.log.RecordBody;
 import io.tenure.protocol.map.RecoveryPoint;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
@@ -132,13 +131,14 @@ public record Append(
           "append has an invalid epoch %d, primaryEpoch %d, previous index %d or commitIndex %d"
               .formatted(epoch, primaryEpoch, previous.index(), commitIndex));
     }
+    EffectReader effects = new EffectReader();
     for (int i = 0; i < records.size(); i++) {
-      if (records.get(i).getPrimaryEpoch() > primaryEpoch) {
+      LogRecord record = records.get(i);
+      if (record.getPrimaryEpoch() > primaryEpoch) {
         throw new MalformedDataException(
-            "%s is newer than primaryEpoch %d of its append"
-                .formatted(records.get(i), primaryEpoch));
+            "%s is newer than primaryEpoch %d of its append".formatted(record, primaryEpoch));
       }
-      EffectReader effects = RecordBody.openEffects(records.get(i));
+      effects.openRecord(record);
       while (effects.readNext()) {
         // Reading checks each effect's kind and lengths.
       }

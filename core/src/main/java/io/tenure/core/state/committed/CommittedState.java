@@ -28,6 +28,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The result of a partition's applied records, in one keyspace. A snapshot or a deletion replaces
@@ -89,8 +90,12 @@ public final class CommittedState {
   /**
    * Applies the next record, and returns the earliest TTL deadline that it sets, or {@code
    * Long.MAX_VALUE}. Its request id is charged to {@code account}.
+   *
+   * @param holdCause the record's cause, if this serving primary knows that the record changes only
+   *     leases and locks. Its body is then not decoded.
    */
-  public long applyRecord(LogRecord record, MemoryAccount account) {
+  public long applyRecord(
+      LogRecord record, MemoryAccount account, RecordBody.@Nullable Call holdCause) {
     long index = record.getIndex();
     if (record.getPreviousIndex() != header.appliedIndex) {
       throw new IllegalStateException(
@@ -112,10 +117,13 @@ public final class CommittedState {
     if (record.getKind() == LogRecord.Kind.SITE_HOLDOFF) {
       header.siteHoldoff = Objects.requireNonNull(record.findSiteHoldoff());
     }
-    long firstDeadlineMicros =
-        record.getKind() == LogRecord.Kind.EFFECTS
-            ? applyBody(record.openBody(), index, account)
-            : Long.MAX_VALUE;
+    long firstDeadlineMicros = Long.MAX_VALUE;
+    if (holdCause != null) {
+      requests.addCall(holdCause, account);
+      leases.commitChanges(index);
+    } else if (record.getKind() == LogRecord.Kind.EFFECTS) {
+      firstDeadlineMicros = applyBody(record, index, account);
+    }
     firstDirtyDeadlineMicros = Math.min(firstDirtyDeadlineMicros, firstDeadlineMicros);
     finishChange(previousDirtyBytes);
     return firstDeadlineMicros;
@@ -254,7 +262,9 @@ public final class CommittedState {
     requests.expireSessions(header.appliedTimeMicros);
   }
 
-  private long applyBody(ByteReader body, long index, MemoryAccount account) {
+  private long applyBody(LogRecord record, long index, MemoryAccount account) {
+    ByteReader body = resources.bodyReader;
+    record.openBody(body);
     TransactionEntry entry = TransactionEntry.readEntry(body);
     if (entry != null) {
       transactions.applyEntry(index, entry);
@@ -267,7 +277,7 @@ public final class CommittedState {
     // A serving primary has applied the record's effects to the leases already.
     leases.commitChanges(index);
     long firstDeadlineMicros = Long.MAX_VALUE;
-    for (EffectReader effects = new EffectReader(body); effects.readNext(); ) {
+    for (EffectReader effects = resources.effectReader; effects.readNext(); ) {
       if (!Row.isKeyEffect(effects.getKind())) {
         if (!leases.isServing()) {
           leases.applyCommittedEffect(effects, index, header.appliedTimeMicros, account);

@@ -6,11 +6,14 @@ import io.tenure.core.admission.MemoryAccount;
 import io.tenure.core.admission.WorkClass;
 import io.tenure.core.state.GrantChecker;
 import io.tenure.core.state.StepSender;
+import io.tenure.core.state.leases.GrantPrefetcher;
 import io.tenure.core.state.requests.RefusalTable;
 import io.tenure.core.state.requests.UnrecordedResults;
 import io.tenure.core.state.rows.RowCache;
 import io.tenure.core.state.rows.RowLoader;
 import io.tenure.core.state.rows.RowPrefetcher;
+import io.tenure.protocol.log.EffectReader;
+import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.EventLoop;
 import io.tenure.runtime.Sha256;
 import io.tenure.runtime.StateStore;
@@ -26,6 +29,7 @@ public final class StateResources {
   public final Counters counters;
   public final RowCache cache;
   public final RowPrefetcher prefetcher;
+  public final GrantPrefetcher grantPrefetcher = new GrantPrefetcher();
   public final StateStore store;
   final RowLoader loader;
   public final StoreWriter writer;
@@ -45,6 +49,10 @@ public final class StateResources {
   public final Worker sweeper;
 
   public final Worker digester;
+
+  // The readers of the record that is being applied. The second continues from the first.
+  final ByteReader bodyReader = new ByteReader(new byte[0]);
+  final EffectReader effectReader = new EffectReader(bodyReader);
 
   /** Hashes release secrets on the event loop. */
   public final MessageDigest sha256 = Sha256.createDigest();

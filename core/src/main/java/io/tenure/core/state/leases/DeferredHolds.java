@@ -27,6 +27,7 @@ final class DeferredHolds {
   private static final int ROW_BYTES = 320;
 
   private static final long[] NO_LEASE_IDS = {};
+  private static final int[] NO_LENGTHS = {};
   private static final byte[][] NO_EFFECTS = {};
 
   private final LeaseTable table;
@@ -36,6 +37,9 @@ final class DeferredHolds {
 
   /** Each grant's encoded effects, or null once it has left. That at {@link #start} has not. */
   private byte[] @Nullable [] effects = NO_EFFECTS;
+
+  /** The lengths of those arrays, which have left the CPU's cache when a release arrives. */
+  private int[] lengths = NO_LENGTHS;
 
   private @Nullable MemoryAccount account;
   private int start;
@@ -64,6 +68,7 @@ final class DeferredHolds {
     }
     account.charge(ROW_BYTES + encodedEffects.length);
     leaseIds[end] = leaseId;
+    lengths[end] = encodedEffects.length;
     effects[end++] = encodedEffects;
   }
 
@@ -80,7 +85,7 @@ final class DeferredHolds {
   /** Removes a grant, and returns its effects. */
   byte[] removeHold(int slot) {
     byte[] encodedEffects = Objects.requireNonNull(effects[slot]);
-    Objects.requireNonNull(account).release(ROW_BYTES + encodedEffects.length);
+    Objects.requireNonNull(account).release(ROW_BYTES + lengths[slot]);
     effects[slot] = null;
     while (start < end && effects[start] == null) {
       start++;
@@ -107,6 +112,7 @@ final class DeferredHolds {
   void enterAllHolds() {
     enterHoldsUpTo(Long.MAX_VALUE);
     leaseIds = NO_LEASE_IDS;
+    lengths = NO_LENGTHS;
     effects = NO_EFFECTS;
   }
 
@@ -122,6 +128,7 @@ final class DeferredHolds {
     for (int slot = start; slot < end; slot++) {
       if (effects[slot] != null) {
         leaseIds[count] = leaseIds[slot];
+        lengths[count] = lengths[slot];
         effects[count++] = effects[slot];
       }
     }
@@ -132,6 +139,7 @@ final class DeferredHolds {
       enterHoldsUpTo(leaseIds[count - capacity / 2 - 1]);
     }
     leaseIds = Arrays.copyOfRange(leaseIds, start, start + capacity);
+    lengths = Arrays.copyOfRange(lengths, start, start + capacity);
     effects = Arrays.copyOf(Arrays.copyOfRange(effects, start, end), capacity);
     end -= start;
     start = 0;

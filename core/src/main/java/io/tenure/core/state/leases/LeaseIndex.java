@@ -289,6 +289,21 @@ public sealed class LeaseIndex permits LeaseTable {
     return lockNames.getSize();
   }
 
+  /** Returns the first grant of the bucket of {@code nameHash}, which may have any name. */
+  @Nullable Claim findFirstGrant(int nameHash) {
+    return grants.findFirst(nameHash);
+  }
+
+  /** Loads the leases that the end of {@code lease} reads or changes, and returns any number. */
+  long prefetchNeighbors(Lease lease) {
+    Lease first = leases.findFirst(lease.hash);
+    Lease earlier = lease.earlier;
+    Lease later = lease.later;
+    return (first == null ? 0 : first.id)
+        + (earlier == null ? 0 : earlier.deadlineMicros)
+        + (later == null ? 0 : later.deadlineMicros);
+  }
+
   int computeHash(long leaseId) {
     return leases.computeHash(leaseId, 0);
   }

@@ -112,13 +112,14 @@ final class ReplicaState implements PartitionState {
 
   @Override
   public void applyRecord(LogRecord record) {
-    long firstDeadlineMicros =
-        committed.applyRecord(
-            record,
-            primary == null ? resources.replicaAccount : primary.getAccount(record.getIndex()));
-    if (primary != null) {
-      primary.onRecordApplied(record.getIndex(), firstDeadlineMicros);
+    if (primary == null) {
+      committed.applyRecord(record, resources.replicaAccount, null);
+      return;
     }
+    long index = record.getIndex();
+    primary.onRecordApplied(
+        index,
+        committed.applyRecord(record, primary.getAccount(index), primary.findHoldCause(index)));
   }
 
   @Override
@@ -143,6 +144,7 @@ final class ReplicaState implements PartitionState {
   @Override
   public void handleCall(ClientCall call) {
     resources.prefetcher.prefetchPendingRows();
+    resources.grantPrefetcher.prefetchPendingGrants();
     Objects.requireNonNull(primary, "call to a replica that is not serving").handleCall(call);
     resources.cache.evictRows();
   }

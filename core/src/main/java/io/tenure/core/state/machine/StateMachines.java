@@ -11,6 +11,7 @@ import io.tenure.core.state.format.ChecksummedStateStore;
 import io.tenure.core.state.format.Keyspace;
 import io.tenure.core.state.leases.LeaseTable;
 import io.tenure.core.store.DataDamagedException;
+import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
 import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
@@ -89,7 +90,21 @@ public final class StateMachines implements StateService {
 
   @Override
   public void announceOperation(int partition, Operation operation) {
-    resources.prefetcher.addOperation(partition, operation);
+    if (operation instanceof Mutation.Release release) {
+      announceLock(partition, release.name());
+    } else if (operation instanceof Mutation.Acquire acquire) {
+      announceLock(partition, acquire.name());
+    } else {
+      resources.prefetcher.addOperation(partition, operation);
+    }
+  }
+
+  private void announceLock(int partition, byte[] name) {
+    ReplicaState replica = replicas.get(partition);
+    LeaseTable leases = replica == null ? null : replica.findServedLeases();
+    if (leases != null) {
+      resources.grantPrefetcher.addName(leases, name);
+    }
   }
 
   @Override

@@ -2,7 +2,6 @@ package io.tenure.core.state.rows;
 
 import io.tenure.protocol.log.EffectReader;
 import io.tenure.protocol.log.LogRecord;
-import io.tenure.protocol.log.RecordBody;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
 
@@ -23,6 +22,7 @@ public final class RowPrefetcher {
   private final RowCache cache;
   private final int[] pendingHashes = new int[MAX_PENDING_KEYS];
   private final long[] addresses = new long[MAX_PENDING_KEYS];
+  private final EffectReader effectReader = new EffectReader();
   private int pendingCount;
 
   public RowPrefetcher(RowCache cache) {
@@ -48,15 +48,15 @@ public final class RowPrefetcher {
     for (LogRecord record : records) {
       sum += record.getSize();
     }
-    for (LogRecord record : records) {
-      sum += loadArray(record.getBytes());
+    for (int i = 0; i < records.length && rows.mayCommitRows(); i++) {
+      sum += loadArray(records[i].getBytes());
     }
     cache.prefetchedSum += sum;
-    if (!rows.isIndexing()) {
+    if (!rows.isIndexing() || !rows.mayCommitRows()) {
       return;
     }
     for (LogRecord record : records) {
-      EffectReader effect = RecordBody.openEffects(record);
+      EffectReader effect = effectReader.openRecord(record);
       if (effect.readNext() && Row.isKeyEffect(effect.getKind())) {
         addKey(
             rows.keyspace.partition(),

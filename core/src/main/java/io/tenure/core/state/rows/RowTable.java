@@ -69,6 +69,10 @@ public final class RowTable {
 
   /** Returns the committed row of a loaded key. Later changes do not affect the result. */
   public Row getCommittedRow(Key key) {
+    return getCommittedRow(key, /* copiesValue= */ true);
+  }
+
+  private Row getCommittedRow(Key key, boolean copiesValue) {
     int hash = computeHash(key);
     PinnedKey pinned = findPinnedKey(key, hash);
     Row pinnedRow = pinned == null ? null : pinned.committed;
@@ -80,7 +84,7 @@ public final class RowTable {
       return pinnedRow;
     }
     Invariants.checkInvariant(address != NO_ADDRESS, "the committed row of a key is not loaded");
-    return readRow(address);
+    return copiesValue ? readRow(address) : viewRow(address);
   }
 
   /** Returns the row of the primary's last uncommitted record for {@code key}. */
@@ -93,6 +97,12 @@ public final class RowTable {
   public Row getLatestRow(Key key) {
     Row uncommitted = findUncommittedRow(key);
     return uncommitted != null ? uncommitted : getCommittedRow(key);
+  }
+
+  /** Like {@link #getLatestRow}, with a value that the cache's next change may overwrite. */
+  public Row viewLatestRow(Key key) {
+    Row uncommitted = findUncommittedRow(key);
+    return uncommitted != null ? uncommitted : getCommittedRow(key, /* copiesValue= */ false);
   }
 
   public void setUncommittedRow(Key key, Row row) {
@@ -142,6 +152,11 @@ public final class RowTable {
     updateIndexing(batch);
     changeCount = 0;
     deadlineCount = 0;
+  }
+
+  /** Returns false if this table serves and no uncommitted record changes a row. */
+  boolean mayCommitRows() {
+    return !serving || pinnedKeys.getSize() > 0;
   }
 
   boolean isIndexing() {

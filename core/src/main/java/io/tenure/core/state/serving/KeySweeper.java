@@ -98,8 +98,9 @@ final class KeySweeper {
    */
   void expireDueKeys(List<Key> keys) {
     Set<Key> dueKeys = null;
-    for (Key key : keys) {
-      Row row = state.getLatestRow(key);
+    for (int i = 0; i < keys.size(); i++) {
+      Key key = keys.get(i);
+      Row row = state.viewLatestRow(key);
       if (row.isTtlExpired(state.getTtlTimeMicros(row)) && !state.intents.delaysExpiry(key)) {
         dueKeys = dueKeys == null ? new LinkedHashSet<>() : dueKeys;
         dueKeys.add(key);

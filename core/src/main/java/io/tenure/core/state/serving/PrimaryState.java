@@ -13,6 +13,7 @@ import io.tenure.protocol.ErrorCode;
 import io.tenure.protocol.LeaseIds;
 import io.tenure.protocol.log.Effect;
 import io.tenure.protocol.log.EffectKind;
+import io.tenure.protocol.log.RecordBody;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Operation;
 import io.tenure.protocol.request.OperationValidator;
@@ -183,6 +184,11 @@ public final class PrimaryState {
   /** Returns the account for the request id of the next record to apply, at {@code index}. */
   public MemoryAccount getAccount(long index) {
     return state.getAccount(index);
+  }
+
+  /** See {@link CommittedState#applyRecord}. */
+  public RecordBody.@Nullable Call findHoldCause(long index) {
+    return state.findHoldCause(index);
   }
 
   /**

@@ -8,6 +8,7 @@ import io.tenure.protocol.request.ClockRange;
 import io.tenure.protocol.request.Result;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,14 +23,19 @@ final class Responder {
   /** A call that waits for an action. It is its own list node, so that no call is hashed. */
   final class Continuation implements Runnable {
     private final ClientCall call;
-    private final Runnable action;
+
+    // Exactly one of the two is set.
+    private final @Nullable Runnable action;
+    private final @Nullable Result result;
+
     private long chargedBytes;
     private @Nullable Continuation older;
     private @Nullable Continuation newer;
 
-    private Continuation(ClientCall call, Runnable action) {
+    private Continuation(ClientCall call, @Nullable Runnable action, @Nullable Result result) {
       this.call = call;
       this.action = action;
+      this.result = result;
       older = newest;
       if (newest != null) {
         newest.newer = this;
@@ -44,7 +50,11 @@ final class Responder {
     public void run() {
       if (!stopped) {
         removeContinuation();
-        action.run();
+        if (action != null) {
+          action.run();
+        } else {
+          call.sendResult(announcer.completeResult(call, Objects.requireNonNull(result)));
+        }
       }
     }
 
@@ -101,8 +111,7 @@ final class Responder {
       call.sendResult(call.getCaller().buffers().createRefusal("an unconfirmed read result"));
       return;
     }
-    Continuation reply =
-        new Continuation(call, () -> call.sendResult(announcer.completeResult(call, result)));
+    Continuation reply = new Continuation(call, null, result);
     reply.chargedBytes = byteCount;
     log.awaitReply(observedIndex, clockRange, reply);
   }
@@ -127,7 +136,7 @@ final class Responder {
    * has stopped.
    */
   Continuation createContinuation(ClientCall call, Runnable action) {
-    return new Continuation(call, action);
+    return new Continuation(call, action, null);
   }
 
   boolean isStopped() {

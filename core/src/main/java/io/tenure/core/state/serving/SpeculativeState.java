@@ -19,7 +19,6 @@ import io.tenure.protocol.log.TransactionEntry;
 import io.tenure.protocol.request.Mutation;
 import io.tenure.protocol.request.Request;
 import io.tenure.protocol.request.Result;
-import io.tenure.runtime.ByteReader;
 import io.tenure.runtime.ByteWriter;
 import io.tenure.runtime.EventLoop;
 import java.util.ArrayDeque;
@@ -52,6 +51,9 @@ final class SpeculativeState {
 
     /** Whether {@link #pendingByRequestId} has this record. */
     boolean indexed;
+
+    /** Whether the record has only a {@link #cause} and effects on leases and locks. */
+    boolean changesOnlyHolds;
 
     PendingRecord(
         LogRecord record,
@@ -216,6 +218,13 @@ final class SpeculativeState {
     return committed.rows.getLatestRow(key);
   }
 
+  /**
+   * Like {@link #getLatestRow} without a copy, so the value is valid only until the next change.
+   */
+  Row viewLatestRow(Key key) {
+    return committed.rows.viewLatestRow(key);
+  }
+
   /** For an idempotency key, the record may have another sequence, and so other content. */
   @Nullable PendingRecord findPendingRecord(Request request) {
     if (request.sequence() <= pendingOrderedSequences.get(request.clientId())) {
@@ -281,6 +290,16 @@ final class SpeculativeState {
   }
 
   /**
+   * Returns the cause of the oldest uncommitted record, at {@code index}, if it changes only holds.
+   */
+  RecordBody.@Nullable Call findHoldCause(long index) {
+    PendingRecord pending = pendingRecords.peek();
+    return pending != null && pending.index == index && pending.changesOnlyHolds
+        ? pending.cause
+        : null;
+  }
+
+  /**
    * Under load, a call's objects have left the CPU's cache when its record commits. In this short
    * loop the misses of several calls overlap.
    */
@@ -294,6 +313,7 @@ final class SpeculativeState {
         Request request = pending.call.getRequest();
         sum +=
             request.sequence()
+                + (pending.cause == null ? 0 : pending.cause.sequence())
                 + (request.operation() instanceof Mutation.Put ? 1 : 0)
                 + (pending.result instanceof Result.Written ? 1 : 0);
       }
@@ -372,6 +392,12 @@ final class SpeculativeState {
                 : result instanceof Result.Claimed claimed ? claimed.grant() : result,
             request.isOrdered(),
             TimeUnit.NANOSECONDS.toMillis(loop.getNanos()));
+    // Decoding the record would yield an equal result only in these forms.
+    boolean changesOnlyHolds =
+        transactionEntry == null
+            && (isDefaultResult
+                || (result instanceof Result.LockGranted grant && grant.remainingMillis() == 0))
+            && !hasKeyEffect();
     PendingRecord pending =
         new PendingRecord(
             appendRecord(cause, call == null ? "" : call.getPrincipal()),
@@ -379,6 +405,7 @@ final class SpeculativeState {
             call,
             result,
             hashRequestId(request, sequence));
+    pending.changesOnlyHolds = changesOnlyHolds;
     pendingRecords.add(pending);
     pendingReadBytes += result instanceof Result.Written written ? written.estimateReadBytes() : 0;
     if (cause.ordered()) {
@@ -386,6 +413,15 @@ final class SpeculativeState {
     } else {
       indexRecord(pending);
     }
+  }
+
+  private boolean hasKeyEffect() {
+    for (int i = 0; i < effects.size(); i++) {
+      if (Row.isKeyEffect(effects.get(i).kind())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Appends the added effects with the cause {@link RecordBody.Expiry}. */
@@ -464,17 +500,17 @@ final class SpeculativeState {
     }
     cause.encode(writer);
     int sizeBeforeEffects = writer.getSize();
-    for (Effect effect : effects) {
-      effect.encode(writer);
+    for (int i = 0; i < effects.size(); i++) {
+      effects.get(i).encode(writer);
     }
     int effectBytes = writer.getSize() - sizeBeforeEffects;
     LogRecord record = log.appendRecord();
-    EffectReader reader =
-        new EffectReader(
-            new ByteReader(record.getBytes(), record.getSize() - effectBytes, effectBytes));
+    record.setEffectBytes(effectBytes);
+    EffectReader reader = null;
     int readCount = 0;
     for (int i = 0; i < effects.size(); i++) {
       if (Row.isKeyEffect(effects.get(i).kind())) {
+        reader = reader == null ? RecordBody.openEffects(record) : reader;
         for (; readCount <= i; readCount++) {
           reader.readNext();
         }

@@ -104,7 +104,7 @@ final class TransactionChecker {
       return checkHoldoff(holdoff, conditionIndex);
     }
     Key key = new Key(condition.key());
-    Row row = state.getLatestRow(key);
+    Row row = state.viewLatestRow(key);
     String expectation =
         switch (condition) {
           case Condition.VersionEquals equals when row.getVersion() != equals.version() ->

@@ -195,7 +195,7 @@ final class WriteEvaluator {
 
   /** Returns whether the key existed. */
   private boolean deleteKey(byte[] key) {
-    boolean present = state.getLatestRow(new Key(key)).isPresent();
+    boolean present = state.viewLatestRow(new Key(key)).isPresent();
     if (present) {
       state.addEffect(new Effect.KeyRemoval(EffectKind.DELETE, key, LeaseIds.NONE));
       if (isJob.test(key)) {
