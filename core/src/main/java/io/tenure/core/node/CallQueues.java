@@ -9,6 +9,8 @@ import io.tenure.core.admission.FairQueue;
 import io.tenure.core.admission.WorkClass;
 import io.tenure.core.state.StateService;
 import io.tenure.protocol.access.Principal;
+import io.tenure.protocol.request.Mutation;
+import io.tenure.protocol.request.Operation;
 import io.tenure.runtime.Connection;
 import io.tenure.runtime.EventLoop;
 import java.util.ArrayList;
@@ -133,6 +135,18 @@ final class CallQueues {
     states.announceOperation(call.getRequest().partition(), call.getRequest().operation());
   }
 
+  /**
+   * Announces a new call, unless its grant would leave the CPU's cache in a backlog. Announcing
+   * gets and puts later gained nothing; see journal/loop-memory.md.
+   */
+  void announceArrival(PendingCall call) {
+    Operation operation = call.getRequest().operation();
+    if (queuedBytes <= BACKLOG_BYTES
+        || !(operation instanceof Mutation.Acquire || operation instanceof Mutation.Release)) {
+      announceCall(call);
+    }
+  }
+
   void addQueuedBytes(long byteCount) {
     queuedBytes += byteCount;
   }
@@ -148,11 +162,6 @@ final class CallQueues {
   /** Returns whether the queues can explain a delay, which otherwise is a stall of the loop. */
   boolean hasLongQueue() {
     return queuedBytes > LONG_QUEUE_BYTES;
-  }
-
-  /** Returns whether a new call's rows would leave the CPU's cache before its turn. */
-  boolean hasBacklog() {
-    return queuedBytes > BACKLOG_BYTES;
   }
 
   /** Gives {@code buffer} the next tick. */

@@ -144,9 +144,7 @@ final class ClientGateway implements Acceptor.Service {
         requestCounts[request.partition()]++;
         traffic.countRequest(request.partition(), request.operation(), call.owner.trafficSubject);
       }
-      if (!queues.hasBacklog()) {
-        queues.announceCall(call);
-      }
+      queues.announceArrival(call);
       call.owner.admitCall(call);
     } else {
       call.owner.sendResponse(request, refusal);
