@@ -38,7 +38,7 @@ No failure concerned the end of a lease or TTL.
 
 ## Earlier campaigns
 
-Commit `41fb9cff` ran 74,000 new seeds between 15,500,000 and 15,575,999. **Five failed.** 15513724 is a [known issue](../docs/known-issues.md). In 15550586, `TrafficIsBounded` counted an hour of idle feed frames that a paused gateway read at once. 15526874 and 15537415 showed bugs that `JoinClockTest` covers, and 15575668 a mistake of the reference log.
+Commit `41fb9cff` ran 74,000 new seeds between 15,500,000 and 15,575,999. **Five failed.** 15513724 showed [a long copy that was taken for a stall](long-copies.md). In 15550586, `TrafficIsBounded` counted an hour of idle feed frames that a paused gateway read at once. 15526874 and 15537415 showed bugs that `JoinClockTest` covers, and 15575668 a mistake of the reference log.
 
 Commit `320e132e` ran 20,000 new seeds, from 15,000,000 on. **Two failed,** both in the liveness check: 15003187 by [a mistake of the simulated operator](promotion_waits_for_node_with_lost_store.md), and
 15018684 by [a bug of the managers](managers_elect_no_leader_after_wipe.md).

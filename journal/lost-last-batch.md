@@ -40,6 +40,7 @@ The first fix left level 2 out, on the belief that its formats cannot hold recor
 | `ChangelessRuns` is empty without a floor, so a lost batch that starts an epoch left no proof | `EpochEnds`, in the stored header row only. In the replicated header it would break the digests and snapshots of a mixed cluster |
 
 A node that goes back to 0.2.0 before the next manifest replays the reset by that release's rule, and deletes the range as 0.2.0 would have.
+One run on real processes put a node's journal directory behind its state, started this release on it and killed it 40 s later. 0.2.0 then opened that directory, found no damage, and the cluster served the whole feed.
 
 ## Seed 18504302
 

@@ -73,3 +73,8 @@ The consumer may have acted on a change that no longer exists, and S9 refuses ev
 ## The printed holdoff
 
 While grants were withheld, a primary reported the site's holdoff, although its record already had the longer period of an old lease. It now reports the longer one. `--holders-stopped` printed the old time too, because the reports precede it.
+
+## The cancelled switchover of 4,096 partitions
+
+One simulated run, whose CPUs are unlimited, looked for a cause in the protocol: 200 puts per second, and 60 ms between the sites. A switchover across a cut link was cancelled, and the longest put took 3,099 ms, for a seal timeout of 3 s.
+The next one succeeded with 228 ms. No put failed. So no timer or backoff explains the 20 s at that load. It was not repeated on a saturated machine.
