@@ -126,6 +126,13 @@ That was before the shared route watches, and no test shows that it is still nee
 The p99 misses its target of 1 s. My guess was that a small client takes its falling share for a disturbance, and waits 10 s before it sheds. The flag overrode that rule and gained nothing, so the guess was wrong or incomplete.
 It is the commit "Tell small clients that their node is at its capacity", which a later one reverts.
 
+## The end of an overload
+
+Every refusal extended an overload by 3 s, in which any call that had waited 150 ms was refused. After a cold start, nodes that completed 150,000 to 176,000 of the offered 150,000 calls a second still lost 1,000 to 22,000 a second, for 10 s.
+An overload now also ends after a second with fewer than one refusal for 16 answers. In `LoadSheddingTest`, 15 s at 103% of the capacity after an overload lost 228 calls before, and none now. It was not measured alone on real processes.
+
+The price is that a lasting excess of under 6% queues for up to 3 s before it is shed again. A second with fewer than 200 answers is not judged, so small clients are unaffected.
+
 ## What remains
 
 - A client that has few calls reaches its first refusal late, because every handover gives it another 10 s. The health rules hand over an overloaded primary whose peers are idle.

@@ -96,6 +96,25 @@ Forty nodes with 4,096 partitions and the generator, alone on 32 CPUs, of which 
 and none ran beside this one, so a regression is neither shown nor excluded.
 A node has 16 peers and sends each about 300 frames a second, so only a period of 4 ms or more would merge most of them. The next gain needs fewer messages per call.
 
+### Nodes on two random CPUs
+
+Forty warm nodes had a p99 of over 400 ms, with nine CPUs idle, a prompt disk and no run-queue delay for a probe. `bench/recovery` starts them with `-XX:ActiveProcessorCount=2`.
+`ThreadScheduler` took that for a cgroup quota, and **confined each node to two random CPUs,** where they collided. 0.2.0 does the same, and so did every earlier run of `bench/recovery` and `bench/saturation` with more than two CPUs for the servers.
+The option now confines nothing.
+
+### A longer period
+
+Sixteen nodes with 1,640 partitions on ten CPUs of a busy machine, at the same rate per node, unconfined. One run, with three slots of 10 s for each variant. Latencies are in ms, and the means are measured in three of the nodes.
+
+| Period | Mean get; put | p99 of the median second, in each 5 s | CPU per operation, µs |
+| --- | --- | --- | --- |
+| Unpaced | 12.6; 18.2 | 24 to 89 | 187 |
+| Five waits, up to 2 ms | 8.2; 12.1 | 25 to 84 | 198 |
+| Twenty waits, up to 8 ms | 4.6; 8.2 | 15 to 28 | 180 |
+
+The kernel has 44% of a loop's samples, sending 24% and receiving 9%. Two earlier runs, with confined nodes, showed the same saving of CPU and no lower mean. A slice of 3 ms for the loop changed nothing, and neither did pacing without the probe.
+The commit "Stretch the period of a loop that lacks CPU at a low rate" stretches the period up to fourfold, until it has 16 requests.
+
 ## Profile and roofline
 
 One node's loop at 27,500 per core with 1 GB on the shared machine, after the changes to replication, apply and fences. The loops take 16 µs per operation and are 87 to 91% busy.

@@ -70,12 +70,70 @@ Less inlining at 32,500 per core, beside the default on an idle machine, with 0.
 ## The first decision
 
 - Nodes keep ZGC, without a cache. Shenandoah costs more than its cache saves, so it was not run in the production shape. No JDK later than 25 is available from Debian or conda-forge.
-- Less inlining may cost a saturated loop a few percent, so only `tenure dev` uses it, when its nodes outnumber the CPUs. A host's nodes share one JVM, and so compile once.
+- Less inlining may cost a saturated loop a few percent, so only `tenure dev` used it, when its nodes outnumber the CPUs. A host's nodes share one JVM, and so compile once.
 - Short commands do gain from a cache, which is [a step of the installation](command-latency.md#start-up).
 
-**The target of no failed call is missed.** The remaining failures were not traced; they may be the client's shedder, which goes on refusing calls that wait 150 ms once it has started.
+**The target of no failed call was missed.** The remaining failures were not traced; they may be the client's shedder, which goes on refusing calls that wait 150 ms once it has started.
 
 ## Small compilation units
 
 The first profile of a cold node (production shape, seconds 3 to 8, a busy machine) was flat. 53% of the loop's samples were in C1's code, which counts every call and branch, 23% in C2's and 2% in the interpreter.
 C2 had half a CPU, and completed only 15 methods a second. It inlined whole request paths: `ClientSession.onFrame` took it 2.7 s of wall time, and twelve methods 58% of its first 27 s. A third of its time was register allocation.
+
+So the remedy is smaller units. Every figure below is from 14 reserved CPUs of a busy machine, with 20 MB of data. Variants ran on different nodes of one cluster, or in consecutive runs.
+
+| Options | C2's CPU-seconds per node, until it is nearly idle |
+| --- | --- |
+| Default | 20 to 27 |
+| `dontinline` on 33 methods of the request path | 19.3 |
+| `FreqInlineSize=150`, `InlineSmallCode=1000` | Over 12.5 |
+| 100 and 1500 | 12.1 |
+| 100 and 500 | 10.2 |
+| The same with `MaxInlineLevel=6` | 9.3 to 10.1 |
+| 50 and 2500 | 8.2 |
+| **50 and 1000** | 8.2 to 9.6 |
+| 50 and 500, without most loop optimizations | 8.1 |
+
+All but the first and third have `TypeProfileLevel=0`, which omits the profiles of arguments and results. It was not measured alone. `FreqInlineSize` gives the gain.
+I had expected more of `dontinline`, but the compiler builds the next large unit below each cut.
+
+New nodes under 150,000 operations/s, alternating. The generator's load has four CPUs, and is cold too. In the second series both generators have the nodes' options, in `TENURE_JAVA_OPTS`.
+
+| Generator | Commit | Failed calls | Thousands completed per second, in seconds 0 to 3 | 3 to 6 | 9 to 12 |
+| --- | --- | --- | --- | --- | --- |
+| Default, 21 s | 9adb162a | 1,246,734; 1,265,233; 441,234 | 53 to 77 | 77 to 152 | 80 to 140 |
+| | 6616fb3c | 110,970; 61,106; 24,609 | 70 to 76 | 123 to 137 | 157 to 198 |
+| Less inlining, 18 s | 9adb162a | 604,924; 537,921; 327,040 | 82 to 92 | 103 to 108 | 113 to 131 |
+| | 6616fb3c | **0; 0; 0** | 91 to 119 | 164 to 182 | 151 to 171 |
+
+No run lost a lease. 6616fb3c has other changes too, among them [the end of an overload](admission-by-time.md#the-end-of-an-overload).
+In the first series the generator used 3.7 to 4.0 of its CPUs while the new nodes had time to spare. It keeps its default options, so that its own stalls stay comparable.
+The backlog of the first seconds is near the four clients' `maxCallsInFlight`. One more run with less inlining and no shedding lost 18,239 calls there.
+
+### The cost when warm
+
+| Two alternating pairs at 32,500 per core, 20 s, on an idle machine | Put p50 / p99, ms | Loops, µs per operation | All threads |
+| --- | --- | --- | --- |
+| Default | 2.9 / 11.7; 3.1 / 11.6 | 13.9; 14.4 | 24.6; 24.4 |
+| Small units | 3.0 / 10.6; 3.0 / 9.5 | 14.2; 14.4 | 24.0; 24.4 |
+
+A node allocated 127 MB/s either way. But its loop enters 1,700 compiled methods instead of 1,300, and [each costs a trap when ZGC changes its phase](loop-tail.md#what-a-collection-costs): 11 ms per change instead of 7, in one run on the busy machine.
+Twenty seconds have few collections, so **a higher p99 over minutes is not excluded.**
+
+### A starved node
+
+Warm nodes did not collapse, with either options. Beside a process that took 20% of each CPU, steadily or in bursts of up to 400 ms at real-time priority, they failed no call. At 35% they completed 126,000 to 163,000 a second.
+
+The collapse appeared when the bursts ran from the start, through a ramp of 25 s and 25 s at the full rate. **It is a warm-up that does not end:** the slow code leaves the compiler less CPU, which keeps the code slow.
+
+| One run each | Failed calls | C2 at the end of the ramp, CPUs per node | Completed in the next 5 s, per second |
+| --- | --- | --- | --- |
+| 9adb162a | 532,863 | 0.66 | 109,000 |
+| 6616fb3c | 0 | 0.12 | 151,000 |
+
+Its 109,000 calls a second resemble [the collapse on a contended host](event-loop.md#the-production-shape-after-the-second-poll), but that run was not repeated. Two guesses were wrong:
+
+- **The feed's throttle.** It reached two thirds of its maximum in a cold start, and stayed at zero beside the competitor. Turning it off changed neither.
+- **Releasing the loop's CPU to a competitor.** A loop that kept it ran for 0.60 of the time, against 0.63.
+
+conda-forge still has no JDK after 25, so a cache with profiles was not tried.
