@@ -13,3 +13,36 @@ The same faults had passed on 10 and 24 machines, so only the full size shows th
 4. Does 1,000,000 operations/s fail a call?
 
 None depends on the size of the data, apart from the stores' opening. So the first cluster has 129 machines and a tenth of the data, which saves most of the preload.
+
+## Results
+
+Commit b3f90ee9, in the order preload, `faults`, floor, `power`, and 1,000,000 operations/s. The cluster was held for 23 minutes, or 203 core-hours. **Every figure is from one run, on other machines than the last one's,** whose floor was 30% lower.
+`tenure check` found no violation, durability included.
+
+| | c76392a3, 500 GB | b3f90ee9, 50 GB |
+| --- | --- | --- |
+| Floor: get; put p50, ms | 12.4; 14.0 | 17.5; 18.8 |
+| Calm get; put p50, and their ratios to the floor | 28; 31, or 2.3; 2.2 | 36.5; 39.8, or 2.1; 2.1 |
+| Cold clients: failed calls | 0 | 6, refused for the node of the hottest partition; 0 on warm servers |
+| First zone cut: longest call, ms; leases lost | Over 16,000; 485 | 3,178; 0 |
+| The manager leader's machine dies: longest call; new leaders | 5,243; four elections | 2,834; one |
+| A machine dies; a gateway dies; syncs take 100 ms | 1,565; 1,884; 1,196 | 2,245; 1,704; 3,916 |
+| Longest call without a fault | 1,270 | 1,475 |
+| After the power's return: first call; full rate; last failure, s | 20; 53; over 80 | 22; 34; 72 |
+| 60 s at 1,000,000: failed calls; get p50 / p99; lag p99, ms | 47,733; 132 / 2,703; 19,792 | 26,590; 133 / 512; 21,234 |
+
+1. **The zone cut lost no lease and failed no call.** One run does not exclude the loss: last time it needed a client machine that was already behind.
+2. **One election was enough.** The stall still misses 1 s, but so do calm calls on these machines.
+3. **The power loss still misses, although less data favoured it.** It failed 7.9 million calls and lost 13,955 leases; no partition served for 32 s, which is three lease periods. The managers had a leader after 5 s.
+   On the two servers whose logs I read, the nodes' `main` began after 13 to 14 s, probably because the JVM first touches its whole heap. Their stores were open after 18 s, and they found the leader after 24 and 29 s.
+   The leader marked nodes as down once the first one had registered, so the restart cost 9,133 evictions and 4,264 failovers. From 62 s on, at most six calls a second failed.
+4. **1,000,000 still misses.** Of the failures, 22,319 were waits of 30 s for the 200 contended locks: at 140 ms a call, a lock cannot be handed over as often as it is requested.
+   The clients refused most of the others for one node, whose server took 45,724 requests a second against the median's 13,040. A gateway's loop still ran for 0.60 of the time and waited for a CPU for 0.38.
+   The reader machines had under one idle core; whether they or that node delayed the feed was not isolated. So 2,000,000 was again not tried.
+
+The machines' kernels take more CPU than Tenure does: 1.5 of a calm server's 2.3 busy cores, of which the nodes' own system calls are 0.34. The rest is probably the network's tunnel.
+
+## Question for 21 machines
+
+Does a rolling upgrade from 0.2.0 fail a call or lose a lease at the full load per node? One machine runs it only on three nodes at a few hundred calls a second, without network delay.
+It needs each zone to hold several machines, but not the full size.
