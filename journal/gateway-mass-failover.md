@@ -75,8 +75,9 @@ The calm cost is within the noise, which is about 15%.
 | 9adb162a | 190, 0, 19 | 6, 0, 56 | 9.5, 6.7, 7.7 |
 | With the three changes to the code | 0, 0, 0 | 895, 1,697, 1,104 | 6.5, 8.3, 8.8 |
 | Also without omitted branches | 0, 0, 0 | 1,517, 1,468, 797 | 4.4, 6.4, 4.7 |
+| Also with small compilation units, as shipped; three later runs in a row | 0, 0, 0 | 1,511, 850, 975 | 3.5, 7.1, 7.6 |
 
-Calls still wait for seconds on such a machine. The compilers take 23 to 42% of its CPU, and the clients' JVM has the application's options.
+Calls still wait for seconds on such a machine. The gateway's compiler now takes 3% of its CPU, but that of the clients' JVM, which has the application's options, takes 21 to 27%.
 
 ## A saturated loop
 
@@ -98,3 +99,8 @@ The p99 of [9 s](admission-by-time.md#small-clients-on-real-processes) is not fi
 | From 12, up to 15 s in all | On links that had got a call from another attempt | That restarts the 10 s in which nothing is shed |
 
 So the earlier flag in `Credit`, which addressed only the client, could not lower the worst row. A p99 of 1 s needs both an earlier window and earlier refusals, and those would also refuse calls in cold starts and failovers.
+
+## Idle clients
+
+Nothing here lowers the [cost of an idle watch](calls-without-sessions.md#many-clients-on-one-machine), and 130,000 clients have not run. As a check on real nodes, `bench/many-clients --clients 400,4000 --nodes 4 --duration 5` ran once on four CPUs.
+A client cost the gateways 12 and 13 KiB of heap, and 454 and 151 µs of CPU per second. The 1,333 clients of a killed gateway wrote and watched again within 1.8 s, and no lease was lost.
