@@ -17,7 +17,7 @@ The command had been broken for some time, because nothing runs it. The simulato
 | The new leader's classes filled the initial metaspace | A full collection of 100 and 180 ms, just after two of two elections | `-XX:MetaspaceSize=128m` |
 | Raft's heartbeats share the loop with the leader's first work, in interpreted code | The loop was saturated for a second | Managers use the nodes' [heartbeat thread](heartbeats.md). Planning gets a tenth of the leader's time |
 | Followers time out within 50 ms of each other, and grant every pre-vote | 60 of 100 simulated elections split, with five managers and delays and syncs of 2 to 20 ms | `CandidateArbiter`: 3 of 100. Median 614 to 553 ms, p90 820 to 593, maximum 1,255 to 898 |
-| A node listened during its replay and its search, and refused each caller after the handshake. Gateways and peers retry within 100 ms | By reading: up to 500 handshakes a second on each cold node, and 1,500 on each gateway | It listens from its request to register |
+| A node listened during its replay and its search, and refused each caller after the handshake. Gateways and peers retry within 100 ms | By reading: up to 500 handshakes a second on each cold node, and 1,500 on each gateway | After two such refusals their delay doubles, up to 800 ms |
 
 ## Results
 
@@ -30,6 +30,7 @@ RESULTS
 | A longer leader timeout after each election | A second failure would be found late, and the right length depends on the machine |
 | A time limit on the leader's frames per iteration | One cold step can take 200 ms |
 | A rehearsal of the leader's code in each follower | It would save about 200 ms, but needs a second mode of every policy class |
+| A node listens only from its request to register (640c12af, reverted) | A client that connects meanwhile fails at once, where it used to wait. `PartialPowerLossTest` showed it |
 | A starting node accepts no socket, and leaves callers in the kernel's backlog | Callers would wait for their timeouts, where a refusal sends them elsewhere at once |
 
 The price of the heartbeat thread is that a leader whose loop hangs, while its process runs, is replaced after 1.1 to 1.9 s instead of 0.4. A dead or paused one is replaced as before.

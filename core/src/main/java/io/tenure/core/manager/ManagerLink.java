@@ -71,11 +71,6 @@ public interface ManagerLink {
   /** The node's side of the link. */
   interface Listener {
     /**
-     * Reports that the link asks a leader to register this process, which may happen repeatedly.
-     */
-    default void onRegistering() {}
-
-    /**
      * Reports the new incarnation, once, after the journal has synced it (R19). {@code map} is at
      * least as new as the registration, and the link updates it in place.
      */

@@ -27,7 +27,6 @@ import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.runtime.Address;
 import io.tenure.runtime.ProcessLimits;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -79,22 +78,23 @@ public final class Node {
   }
 
   /**
-   * Starts the node. It listens only from its request to register, because every peer and gateway
-   * would repeat a TLS handshake ten times a second, only to be refused as unavailable. A failure
-   * to bind {@code listenAddress} is thrown on the event loop.
+   * Starts the node. It refuses connections as unavailable until it has registered.
+   *
+   * @throws IOException if {@code listenAddress} cannot be bound
    */
-  public void start(Address listenAddress) {
+  public void start(Address listenAddress) throws IOException {
     // Until the registration no peer can be asked, so damaged history is kept for a later repair.
     logs.getStore()
         .setHistorySource(
             (_, _, _, callback) -> context.loop().execute(() -> callback.accept(Optional.empty())));
+    context.network().listen(listenAddress, acceptor::startHandshake);
     LogReplay.replayLogs(
         context.loop(),
         logs,
         () -> {
           context.admission().memory().getRetained().allowOverdraftForUsedBytes();
           LOGGER.info("Replayed the logs of {} replicas", logs.listLogs().size());
-          manager.start(new ManagerListener(listenAddress));
+          manager.start(new ManagerListener());
         });
   }
 
@@ -203,28 +203,6 @@ public final class Node {
   }
 
   private final class ManagerListener implements ManagerLink.Listener {
-    private final Address listenAddress;
-    private boolean listening;
-
-    ManagerListener(Address listenAddress) {
-      this.listenAddress = listenAddress;
-    }
-
-    /** Peers connect as soon as the registration commits, and take a refusal for a failure. */
-    @Override
-    public void onRegistering() {
-      if (listening) {
-        return;
-      }
-      listening = true;
-      try {
-        context.network().listen(listenAddress, acceptor::startHandshake);
-      } catch (IOException e) {
-        throw new UncheckedIOException(e.getMessage(), e);
-      }
-      LOGGER.info("Listening on {}", listenAddress);
-    }
-
     /** The listed member may have lowered its time, and joined, after this store saved it (R11). */
     @Override
     public void onStoreOutdated(int nodeId, List<Long> intactIncarnations, ClusterMap map) {

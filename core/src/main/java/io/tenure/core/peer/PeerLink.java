@@ -16,6 +16,7 @@ import io.tenure.core.replication.message.Ping;
 import io.tenure.core.replication.message.Pong;
 import io.tenure.protocol.FrameTypes;
 import io.tenure.protocol.Limits;
+import io.tenure.protocol.handshake.Handshakes;
 import io.tenure.protocol.handshake.Welcome;
 import io.tenure.protocol.handshake.WireSupport;
 import io.tenure.protocol.map.Member;
@@ -89,6 +90,10 @@ public final class PeerLink implements FollowerLink {
   private long lastProgressRunningNanos;
   private long busyUntilRunningNanos;
   private boolean refused;
+
+  /** The consecutive handshakes that a starting or later process of the peer has rejected. */
+  private int rejectionCount;
+
   private long lastPingSequence;
   private long lastPingNanos;
   private long answeredPingSequence;
@@ -417,7 +422,7 @@ public final class PeerLink implements FollowerLink {
     long silenceTimeoutNanos =
         MAX_PING_INTERVAL_NANOS + RECONNECT_FAILURE_TIMEOUTS * timeouts.getFailureTimeoutNanos();
     if (connection == null
-        ? inactiveNanos >= heartbeatNanos
+        ? inactiveNanos >= Handshakes.computeRetryDelayNanos(heartbeatNanos, rejectionCount)
         : silenceTimeout.checkExpiry(inactiveNanos, silenceTimeoutNanos)) {
       disconnect();
       connect();
@@ -450,6 +455,7 @@ public final class PeerLink implements FollowerLink {
         completeHandshake();
       } else {
         disconnect();
+        rejectionCount++;
       }
       return;
     }
@@ -497,6 +503,7 @@ public final class PeerLink implements FollowerLink {
     established = true;
     silenceTimeout.reset();
     refused = false;
+    rejectionCount = 0;
     deferPing();
     streams.forEach(FollowerStream::restart);
   }

@@ -9,6 +9,7 @@ import io.tenure.protocol.channel.ChannelStart;
 import io.tenure.protocol.channel.Multiplexer;
 import io.tenure.protocol.channel.NodeClocks;
 import io.tenure.protocol.handshake.Authenticate;
+import io.tenure.protocol.handshake.Handshakes;
 import io.tenure.protocol.handshake.Refusal;
 import io.tenure.protocol.handshake.Welcome;
 import io.tenure.protocol.handshake.WireSupport;
@@ -59,6 +60,7 @@ final class NodeConnection implements ConnectionHandler {
   private int silentTicks;
   private int idleTicks;
   private long reconnectNanos;
+  private int rejectionCount;
   private CloseReason failureReason = CloseReason.UNREACHABLE;
   private String failureDetail = "";
 
@@ -226,9 +228,11 @@ final class NodeConnection implements ConnectionHandler {
       return;
     }
     if (type == FrameTypes.REFUSAL) {
+      rejectionCount++;
       failConnection(CloseReason.UNREACHABLE, Refusal.decode(body).message());
     } else if (type == FrameTypes.WELCOME && clock == null) {
       probePending = false;
+      rejectionCount = 0;
       Welcome welcome = Welcome.decode(body);
       clock = new NodeClock(welcome.clockNanos(), probeNanos, loop.getNanos());
       startWelcome = (welcome.features() & WireSupport.CHANNEL_START) != 0 ? welcome : null;
@@ -291,7 +295,11 @@ final class NodeConnection implements ConnectionHandler {
   private void failConnection(CloseReason reason, String detail) {
     pool.getCounters().increment(GatewayCounters.Event.NODE_CONNECTION_FAILURES);
     // The callers open channels again at once, and must not each start a connection attempt.
-    reconnectNanos = clock == null ? loop.getNanos() + RECONNECT_DELAY_NANOS : 0;
+    reconnectNanos =
+        clock == null
+            ? loop.getNanos()
+                + Handshakes.computeRetryDelayNanos(RECONNECT_DELAY_NANOS, rejectionCount)
+            : 0;
     failureReason = reason;
     failureDetail = "the gateway's connection to %s failed: %s".formatted(address, detail);
     closeConnection(failureReason, failureDetail);

@@ -402,8 +402,6 @@ public final class NetworkManagerLink implements ManagerLink {
             .setHighestMapVersion(Math.max(mapVersion, savedMapVersion));
     if (self != null) {
       request.setMember(ManagerMessages.toMemberId(self));
-    } else {
-      Objects.requireNonNull(listener).onRegistering();
     }
     if (storedRevocationsHash != null) {
       request.setRevocationsHash(storedRevocationsHash);

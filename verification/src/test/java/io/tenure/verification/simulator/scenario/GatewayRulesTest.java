@@ -11,15 +11,19 @@ import io.tenure.client.LockOptions;
 import io.tenure.client.TenureClient;
 import io.tenure.gateway.forward.GatewayCounters;
 import io.tenure.protocol.FrameTypes;
+import io.tenure.protocol.LeaseIds;
+import io.tenure.simulation.SimulatedFrame;
 import io.tenure.verification.simulator.FrameRules;
 import io.tenure.verification.simulator.SimulatedClient;
 import io.tenure.verification.simulator.SimulatedGateway;
+import io.tenure.verification.simulator.SimulatedManager;
 import io.tenure.verification.simulator.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,21 +59,28 @@ class GatewayRulesTest extends GatewayScenario {
   }
 
   @Test
-  void opensNoConnectionToANodeThatWaitsForAManagerLeader() {
+  void rarelyRepeatsHandshakesWithANodeThatWaitsForAManagerLeader() {
     SimulatedNode primary = cluster.getPrimary(0);
-    cluster.partitionNetwork(List.of(primary), cluster.getManagers());
+    cluster.getManagers().forEach(SimulatedManager::pause);
     primary.kill();
-    FrameRules.Rule hellos =
-        rules.countFrames(
-            frame ->
-                frame.type() == FrameTypes.HELLO && frame.target().equals(primary.getMachine()));
+    List<Predicate<SimulatedFrame>> selectors =
+        List.of(
+            FrameRules.selectFrames(primary, gateway, FrameTypes.REFUSAL),
+            FrameRules.selectFrames(
+                primary, cluster.getSecondaries(0).getFirst(), FrameTypes.REFUSAL));
+    cluster.getManagers().getFirst().resume();
     primary.start();
-    cluster.awaitResult(worker.putAsync("key", "value"));
     cluster.runFor(ofSeconds(3));
+    List<FrameRules.Rule> refusals = selectors.stream().map(rules::countFrames).toList();
 
-    assertThat(hellos.getMatchCount()).isZero();
-    cluster.healNetwork();
-    cluster.awaitHealthy();
+    for (int step = 0; step < 100; step++) {
+      var _ = worker.renewLeaseAsync(LeaseIds.createLeaseId(0, 5));
+      cluster.runFor(ofMillis(50));
+    }
+
+    assertThat(refusals).allSatisfy(rule -> assertThat(rule.getMatchCount()).isBetween(1, 20));
+    cluster.getManagers().stream().skip(1).forEach(SimulatedManager::resume);
+    cluster.awaitResult(worker.putAsync("key", "value"));
   }
 
   @Test

@@ -43,6 +43,7 @@ class Level2JoinRulesTest extends JoinScenario {
   void discardsLearnerProgressFromEarlierEpoch() {
     SimulatedNode learner = cluster.addNode();
     FrameRules.Rule acknowledgements = assignLearner(learner);
+    deliverMessages(); // The learner also acknowledges the scrub record that its assignment causes.
     // A reconnects to the manager, and gets one delta that omits the epoch of the deletion.
     FrameRules.Rule mapsToA = rules.dropFrames(selectLaterMaps(nodeA));
     holdAppends(nodeA, learner);
