@@ -30,7 +30,7 @@ RESULTS
 | A longer leader timeout after each election | A second failure would be found late, and the right length depends on the machine |
 | A time limit on the leader's frames per iteration | One cold step can take 200 ms |
 | A rehearsal of the leader's code in each follower | It would save about 200 ms, but needs a second mode of every policy class |
-| A node listens only from its request to register (640c12af, reverted) | A client that connects meanwhile fails at once, where it used to wait. `PartialPowerLossTest` showed it |
+| A node listens only from its request to register (640c12af, reverted) | A client that connects meanwhile fails at once, where it used to wait. |
 | A starting node accepts no socket, and leaves callers in the kernel's backlog | Callers would wait for their timeouts, where a refusal sends them elsewhere at once |
 
 The price of the heartbeat thread is that a leader whose loop hangs, while its process runs, is replaced after 1.1 to 1.9 s instead of 0.4. A dead or paused one is replaced as before.

@@ -62,6 +62,8 @@ class PartialPowerLossTest {
       cluster.runFor(Duration.ofSeconds(5));
       replicas.get(unpoweredIndex).start();
       replicas.get(poweredIndex).start();
+      // A new client fails at once if every endpoint refuses its connection.
+      cluster.runUntil(() -> replicas.get(poweredIndex).findReplicas() != null);
     }
 
     cluster.awaitResult(

@@ -75,12 +75,13 @@ class StalledFeedReaderTest {
       cluster.awaitResult(client.getApi().putAsync("key", Arrays.copyOf(createValue(), 100_000)));
     }
     MemoryPool buffers = cluster.getPrimary(0).getAdmission().memory().getBuffers();
-    SimulatedClient readers = cluster.connectClient();
-    for (int count = 0; count < READER_COUNT; count++) {
-      cluster.awaitResult(readers.getApi().openFeedAsync(FeedOptions.fromEarliest()));
+    // Further readers could fill the pool until every share is 0 and they are closed.
+    while (!buffers.isUnderPressure()) {
+      SimulatedClient stalledReader = cluster.connectClient();
+      cluster.awaitResult(stalledReader.getApi().openFeedAsync(FeedOptions.fromEarliest()));
+      stalledReader.pause();
+      cluster.runFor(ofMillis(100));
     }
-    readers.pause();
-    cluster.runUntil(buffers::isUnderPressure);
     cluster.runFor(ofMillis(200));
 
     FeedReader reader =
