@@ -21,7 +21,7 @@ The command had been broken for some time, because nothing runs it. The simulato
 
 ## Results
 
-RESULTS
+The measurements follow below.
 
 ## Options that lost
 
