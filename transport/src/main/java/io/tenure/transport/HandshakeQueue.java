@@ -5,10 +5,12 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Spreads the TLS handshakes of one loop over its iterations, so that a connection storm does not
- * delay heartbeats.
+ * delay heartbeats. They get up to half of the time: with a fixed time per iteration, a loop with
+ * long iterations would finish only a few per second.
  */
 final class HandshakeQueue {
-  private static final long NANOS_PER_ITERATION = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final long MIN_NANOS_PER_ITERATION = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final long MAX_NANOS_PER_ITERATION = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final NettyEventLoop loop;
 
@@ -26,6 +28,7 @@ final class HandshakeQueue {
   private final ArrayDeque<Runnable> outboundStarts = new ArrayDeque<>();
 
   private boolean scheduled;
+  private long scheduledNanos;
 
   HandshakeQueue(NettyEventLoop loop) {
     this.loop = loop;
@@ -44,6 +47,7 @@ final class HandshakeQueue {
   private void scheduleSteps() {
     if (!scheduled) {
       scheduled = true;
+      scheduledNanos = loop.getNanos();
       loop.enqueueTask(this::runSteps);
     }
   }
@@ -54,16 +58,20 @@ final class HandshakeQueue {
 
   private void runSteps() {
     long startNanos = loop.getNanos();
+    long budgetNanos =
+        Math.max(
+            MIN_NANOS_PER_ITERATION,
+            Math.min(startNanos - scheduledNanos, MAX_NANOS_PER_ITERATION));
     do {
       ArrayDeque<Runnable> steps =
           !laterSteps.isEmpty()
               ? laterSteps
               : !outboundStarts.isEmpty() ? outboundStarts : firstSteps;
       loop.runTask(steps.remove());
-    } while (hasSteps() && loop.getNanos() - startNanos < NANOS_PER_ITERATION);
-    scheduled = hasSteps();
-    if (scheduled) {
-      loop.enqueueTask(this::runSteps);
+    } while (hasSteps() && loop.getNanos() - startNanos < budgetNanos);
+    scheduled = false;
+    if (hasSteps()) {
+      scheduleSteps();
     }
   }
 }

@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -34,6 +35,32 @@ class HandshakeQueueTest {
 
     assertThat(List.of(steps.take(), steps.take(), steps.take()))
         .containsExactly("started", "outbound", "inbound");
+  }
+
+  @Test
+  void givesHandshakesHalfOfTheTimeOfLongIterations() throws InterruptedException {
+    AtomicLong clockMillis = new AtomicLong();
+    try (NettyEventLoop busyLoop =
+        NettyEventLoop.start("busy", () -> clockMillis.get() * 1_000_000, exception -> {})) {
+      HandshakeQueue busyQueue = new HandshakeQueue(busyLoop);
+      BlockingQueue<Long> endMillis = new LinkedBlockingQueue<>();
+      busyLoop.execute(
+          new Runnable() {
+            @Override
+            public void run() {
+              if (clockMillis.addAndGet(20) == 20) {
+                for (int index = 0; index < 100; index++) {
+                  busyQueue.addStep(clockMillis::incrementAndGet, /* handshakeStarted= */ false);
+                }
+                busyQueue.addStep(
+                    () -> endMillis.add(clockMillis.get()), /* handshakeStarted= */ false);
+              }
+              busyLoop.enqueueTask(this);
+            }
+          });
+
+      assertThat(endMillis.take()).isBetween(200L, 300L);
+    }
   }
 
   @Test
