@@ -14,7 +14,7 @@ The smallest cluster that answers them is the example inventory: 12 servers, 3 s
 
 ## Results on 24 machines
 
-Commit e9d0a023, with 80 GB, 1,920 clients and 56,000 operations/s. The cluster was held for 47 minutes, or 74 core-hours. **Every figure is from one run.** `tenure check` found no violation in any.
+Commit e9d0a023, with 80 GB, 1,920 clients and 56,000 operations/s. The runs took 47 minutes, or 74 core-hours. **Every figure is from one run.** `tenure check` found no violation in any.
 One server lost up to 1.7 of its four cores to the hypervisor for minutes at a time, and another for one minute.
 
 | Window | Get p50 / p99, ms | Put | Longest call, ms | Failed calls / leases lost | Evictions |

@@ -16,7 +16,7 @@ None depends on the size of the data, apart from the stores' opening. So the fir
 
 ## Results
 
-Commit b3f90ee9, in the order preload, `faults`, floor, `power`, and 1,000,000 operations/s. The cluster was held for 23 minutes, or 203 core-hours. **Every figure is from one run, on other machines than the last one's,** whose floor was 30% lower.
+Commit b3f90ee9, in the order preload, `faults`, floor, `power`, and 1,000,000 operations/s. The runs took 23 minutes, or 203 core-hours. **Every figure is from one run, on other machines than the last one's,** whose floor was 30% lower.
 `tenure check` found no violation, durability included.
 
 | | c76392a3, 500 GB | b3f90ee9, 50 GB |

@@ -44,7 +44,7 @@ A client left only after a silence of two timeouts, and its timeout grows to 2 s
 | Move when calls are slow | Not built. In a zone cut all calls are slow, so all clients would move |
 | **A renewal that has waited for 1 s probes the gateway and the standby together (`GatewayComparison`)** | The client moves if the gateway takes 500 ms, and four times as long as the standby |
 
-Against a herd: slow nodes delay neither probe, a slow client delays both, renewals are spread over 2.5 s, and a standby that falls behind stops attracting clients. A client without a lease stays.
+Clients do not all move at once: slow nodes delay neither probe, a slow client delays both, renewals are spread over 2.5 s, and a standby that falls behind stops attracting clients. A client without a lease stays.
 
 `--starve gateway --rate 6000` leaves the gateway an eighth of a CPU. One run each:
 

@@ -4,7 +4,7 @@
 
 On [the fleet](fleet-after-batching.md#what-failed), the death of the leader's machine caused four elections, and stalled calls for 5.2 s. After a restart of every server, nodes reported no leader although one existed.
 
-`verification/load-managers --nodes 150 --partitions 4096 --managers 5 --tls` showed both on three cores: a new leader lost its office after 0.8 s, and nodes found no leader for over 10 s.
+`verification/load-managers --nodes 150 --partitions 4096 --managers 5 --tls` showed both on three cores: a new leader lost its leadership after 0.8 s, and nodes found no leader for over 10 s.
 The command had been broken for some time, because nothing runs it. The simulator could not show the fault: it has no TLS and no cold code.
 
 ## Causes

@@ -69,7 +69,7 @@ Less inlining at 32,500 per core, beside the default on an idle machine, with 0.
 
 ## The first decision
 
-- Nodes keep ZGC, without a cache. Shenandoah costs more than its cache saves, so it was not run in the production shape. No JDK later than 25 is available from Debian or conda-forge.
+- Nodes keep ZGC, without a cache. Shenandoah costs more than its cache saves, so it was not run in the production shape. No JDK later than 25 was available as a package.
 - Less inlining may cost a saturated loop a few percent, so only `tenure dev` used it, when its nodes outnumber the CPUs. A host's nodes share one JVM, and so compile once.
 - Short commands do gain from a cache, which is [a step of the installation](command-latency.md#start-up).
 
@@ -136,4 +136,4 @@ Its 109,000 calls a second resemble [the collapse on a contended host](event-loo
 - **The feed's throttle.** It reached two thirds of its maximum in a cold start, and stayed at zero beside the competitor. Turning it off changed neither.
 - **Releasing the loop's CPU to a competitor.** A loop that kept it ran for 0.60 of the time, against 0.63.
 
-conda-forge still has no JDK after 25, so a cache with profiles was not tried.
+No JDK after 25 was available, so a cache with profiles was not tried.
