@@ -114,6 +114,7 @@ Sixteen nodes with 1,640 partitions on ten CPUs of a busy machine, at the same r
 
 The kernel has 44% of a loop's samples, sending 24% and receiving 9%. Two earlier runs, with confined nodes, showed the same saving of CPU and no lower mean. A slice of 3 ms for the loop changed nothing, and neither did pacing without the probe.
 The commit "Stretch the period of a loop that lacks CPU at a low rate" stretches the period up to fourfold, until it has 16 requests.
+In one run on the full-size fleet, a call then took 3.4 packets instead of 4.4, and a get's median was 2.0 times the floor's instead of 2.3. Those were other machines and other changes, and the median itself rose from 28 to about 35 ms.
 
 ## Profile and roofline
 

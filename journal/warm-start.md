@@ -110,6 +110,16 @@ No run lost a lease. 6616fb3c has other changes too, among them [the end of an o
 In the first series the generator used 3.7 to 4.0 of its CPUs while the new nodes had time to spare. It keeps its default options, so that its own stalls stay comparable.
 The backlog of the first seconds is near the four clients' `maxCallsInFlight`. One more run with less inlining and no shedding lost 18,239 calls there.
 
+Sixteen new nodes with 1,640 partitions on ten CPUs got 37,800 operations/s for 55 s, from a generator with less inlining. The rows are in the order of the runs. A fourth, of 9adb162a, had failed 47,418 calls when its time limit ended it after 20 s.
+
+| Commit | Failed calls | p99 of the median second, in each 5 s from 40 s on, ms |
+| --- | --- | --- |
+| 6616fb3c | 0 | 23 to 46 |
+| 9adb162a | 129,652 | 241 to 301 |
+| 6616fb3c | 11,753 | 36 to 115 |
+
+None lost a lease or evicted a replica. Other work probably shared the CPUs in the last two. 6616fb3c also has [the end of the confinement and the longer period](event-loop.md#nodes-on-two-random-cpus).
+
 ### The cost when warm
 
 | Two alternating pairs at 32,500 per core, 20 s, on an idle machine | Put p50 / p99, ms | Loops, µs per operation | All threads |
@@ -118,7 +128,7 @@ The backlog of the first seconds is near the four clients' `maxCallsInFlight`. O
 | Small units | 3.0 / 10.6; 3.0 / 9.5 | 14.2; 14.4 | 24.0; 24.4 |
 
 A node allocated 127 MB/s either way. But its loop enters 1,700 compiled methods instead of 1,300, and [each costs a trap when ZGC changes its phase](loop-tail.md#what-a-collection-costs): 11 ms per change instead of 7, in one run on the busy machine.
-Twenty seconds have few collections, so **a higher p99 over minutes is not excluded.**
+Twenty seconds have few collections, so **a higher p99 over minutes is not excluded.** A longer comparison was started, and was worthless because a build took half of its CPUs.
 
 ### A starved node
 
