@@ -102,6 +102,17 @@ Forty warm nodes had a p99 of over 400 ms, with nine CPUs idle, a prompt disk an
 `ThreadScheduler` took that for a cgroup quota, and **confined each node to two random CPUs,** where they collided. 0.2.0 does the same, and so did every earlier run of `bench/recovery` and `bench/saturation` with more than two CPUs for the servers.
 The option now confines nothing.
 
+Forty nodes and the generator on 32 otherwise idle CPUs, one run each. d63ad565 also has the longer period, [less inlining](warm-start.md#small-compilation-units) and other changes.
+
+| Commit | Warm: get p50 / p99, ms | Put | CPU per operation, µs | Evictions | Cold, with a kill: failed calls |
+| --- | --- | --- | --- | --- | --- |
+| 81454e76 | 13.3 / 463 | 18.6 / 471 | 215 | 12,885 | 810,958, while the host took four CPUs |
+| 9adb162a | 6.0 / 432 | 9.3 / 489 | 196 | 659 | 22,379; 0 in a second run |
+| d63ad565 | 5.3 / 15.6 | 9.0 / 19.6 | 188 | 0 | 135,988, all in the first 15 s |
+
+So the warm tail was no regression. **The targets of 15 ms, of 100 µs and of no failed call in a cold start are still missed,** and the cold start shows no gain at this size.
+A run with less inlining alone failed 900,731 calls, while the host took 3.6 CPUs. The generator shares the CPUs and compiles with default options, so it is a suspect; I did not trace these failures.
+
 ### A longer period
 
 Sixteen nodes with 1,640 partitions on ten CPUs of a busy machine, at the same rate per node, unconfined. One run, with three slots of 10 s for each variant. Latencies are in ms, and the means are measured in three of the nodes.
