@@ -36,8 +36,13 @@ import org.jspecify.annotations.Nullable;
  * batch that was applied in part.
  */
 final class BatchWrite {
-  /** The mutations of one transaction, and their indexes in the request. */
-  private record Part(List<Mutation> mutations, List<Integer> indexes) {
+  /**
+   * The mutations of one transaction, and their indexes in the request.
+   *
+   * @param ordinal counts the earlier parts of the same partition. The request id depends on no
+   *     other partition, so that the primary detects an idempotency key's reuse with another body.
+   */
+  private record Part(int ordinal, List<Mutation> mutations, List<Integer> indexes) {
     Operation toOperation() {
       return new Operation.Transaction(List.of(), mutations);
     }
@@ -88,7 +93,7 @@ final class BatchWrite {
     int partition = Slots.getPartition(key, client.getPartitionCount());
     Part part = lastPartsByPartition.get(partition);
     if (part == null || part.mutations.size() == Limits.MAX_TRANSACTION_OPERATIONS) {
-      part = new Part(new ArrayList<>(), new ArrayList<>());
+      part = new Part(part == null ? 0 : part.ordinal + 1, new ArrayList<>(), new ArrayList<>());
       parts.add(part);
       lastPartsByPartition.put(partition, part);
     }
@@ -105,7 +110,7 @@ final class BatchWrite {
     IdempotencyKey requestKey = exchange.findIdempotencyKey();
     List<CompletableFuture<Result>> calls = new ArrayList<>();
     for (Part part : parts) {
-      calls.add(client.submitOperation(part.toOperation(), deriveKey(requestKey, calls.size())));
+      calls.add(client.submitOperation(part.toOperation(), deriveKey(requestKey, part.ordinal)));
     }
     List<Result> results = calls.stream().map(CompletableFuture::join).toList();
     long[] versions = new long[keys.size()];
@@ -128,11 +133,11 @@ final class BatchWrite {
     return json;
   }
 
-  private static @Nullable IdempotencyKey deriveKey(@Nullable IdempotencyKey key, int partIndex) {
+  private static @Nullable IdempotencyKey deriveKey(@Nullable IdempotencyKey key, int ordinal) {
     return key == null
         ? null
         : new IdempotencyKey(
-            key.clientId() + partIndex, key.sequence(), key.deadlineNanos(), key.window());
+            key.clientId() + ordinal, key.sequence(), key.deadlineNanos(), key.window());
   }
 
   /** A refusal describes the request only if no transaction can have taken effect. */
@@ -145,7 +150,8 @@ final class BatchWrite {
       }
       throw new ApiException(
           ApiError.OUTCOME_UNKNOWN,
-          "the batch may be applied in part: " + ApiException.from(refusal).getMessage());
+          "the batch may be applied in part; one partition's result: "
+              + ApiException.from(refusal).getMessage());
     }
   }
 

@@ -88,6 +88,29 @@ class HttpBatchTest {
   }
 
   @Test
+  void refusesAReusedIdempotencyKeyForTheSameKeysInAnotherOrder() throws IOException {
+    List<String> keys = createKeys("reused/", 100);
+    ApiClient caller = node.withIdempotencyKey("reused");
+    caller.expectSuccess("POST", "/v1/batch-writes", encodePuts(keys, "first"));
+
+    caller.expectError(
+        422,
+        "idempotency_key_reused",
+        "POST",
+        "/v1/batch-writes",
+        encodePuts(keys.reversed(), "second"));
+
+    JsonNode rows = node.expectSuccess("POST", "/v1/batch-gets", encodeKeys(keys)).get("keys");
+    assertThat(rows.findValuesAsText("value")).hasSameSizeAs(keys).containsOnly("first");
+  }
+
+  private static String encodePuts(List<String> keys, String value) {
+    return keys.stream()
+        .map(key -> "{'put': '%s', 'value': '%s'}".formatted(key, value))
+        .collect(Collectors.joining(", ", "{'operations': [", "]}"));
+  }
+
+  @Test
   void writesNothingOfABatchWithAnInvalidOperation() throws IOException {
     for (String operation :
         List.of(
