@@ -14,6 +14,8 @@ final class CallWorker {
   /** The name of the interface in the calls that present an invalid access token. */
   static final String UNAUTHORIZED = "unauthorized";
 
+  private static final String BATCH = "http batch";
+  private static final int MAX_BATCH_KEYS = 20;
   private static final int TAG_COUNT = 16;
   private static final int KEYS_PER_TAG = 3;
   private static final int LOCK_COUNT = 6;
@@ -67,6 +69,27 @@ final class CallWorker {
       versionsByKey.put(request.key, reply.version());
     }
     Thread.sleep(random.nextInt(40));
+  }
+
+  /** Reads or writes shared keys in one batch, which is recorded as one call for each key. */
+  void accessKeys(HttpApi batchApi) throws InterruptedException {
+    boolean isRead = random.nextBoolean();
+    List<Request> requests =
+        random
+            .ints(0, TAG_COUNT * KEYS_PER_TAG)
+            .distinct()
+            .limit(random.nextLong(1, MAX_BATCH_KEYS + 1))
+            .mapToObj(i -> prefix + "hot/{%d}/%d".formatted(i / KEYS_PER_TAG, i % KEYS_PER_TAG))
+            .map(key -> isRead ? Request.create(CallType.GET, key) : createWrite(CallType.PUT, key))
+            .toList();
+    long startNanos = System.nanoTime();
+    List<Reply> replies = batchApi.executeBatch(requests);
+    long endNanos = System.nanoTime();
+    for (int i = 0; i < requests.size(); i++) {
+      recording.addEvent(
+          new Event.Call(BATCH, requests.get(i), replies.get(i), startNanos, endNanos));
+    }
+    Thread.sleep(random.nextInt(200));
   }
 
   /** Scans the shared keys of one partition or of all. */

@@ -65,12 +65,15 @@ final class Connections implements AutoCloseable {
 
   /** Creates an interface on each Java client, and one for HTTP. */
   List<Api> createApis() {
-    return Stream.<Api>concat(
-            clients.stream().map(JavaApi::new), Stream.of(createHttpApi(accessToken)))
+    return Stream.<Api>concat(clients.stream().map(JavaApi::new), Stream.of(createHttpApi()))
         .toList();
   }
 
-  Api createHttpApi(String token) {
+  HttpApi createHttpApi() {
+    return createHttpApi(accessToken);
+  }
+
+  HttpApi createHttpApi(String token) {
     return new HttpApi(httpClient, httpNodes, token, recording);
   }
 

@@ -16,6 +16,8 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -101,6 +103,37 @@ final class HttpApi implements Api {
       }
     }
     return reply;
+  }
+
+  /** Sends {@code requests}, which are all gets or all plain puts, and returns a reply for each. */
+  List<Reply> executeBatch(List<Request> requests) throws InterruptedException {
+    boolean isRead = requests.getFirst().isRead();
+    Result result =
+        sendWithRetries(
+            HttpRequests.createBatch(requests),
+            isRead ? "" : UUID.randomUUID().toString(),
+            System.currentTimeMillis(),
+            0);
+    JsonNode body = result.body();
+    if (body.path("error").asText().equals("unknown_path")) {
+      // The last attempt reached an earlier release.
+      return Collections.nCopies(requests.size(), Reply.ofError(Outcome.UNKNOWN, body.toString()));
+    }
+    if (result.outcome() != Outcome.OK) {
+      return Collections.nCopies(requests.size(), createReply(result, 0));
+    }
+    if (!isRead) {
+      return body.path("versions").valueStream().map(it -> Reply.ofVersion(it.asLong())).toList();
+    }
+    Map<String, Reply> repliesByKey = new HashMap<>();
+    for (JsonNode row : body.path("keys")) {
+      repliesByKey.put(
+          row.path("key").asText(),
+          Reply.ofValue(row.path("version").asLong(), row.path("value").asText()));
+    }
+    return requests.stream()
+        .map(get -> repliesByKey.getOrDefault(get.key, Reply.ofVersion(0)))
+        .toList();
   }
 
   @Override

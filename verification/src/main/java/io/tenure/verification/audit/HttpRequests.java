@@ -54,6 +54,18 @@ final class HttpRequests {
     };
   }
 
+  /** Combines {@code requests}, which are all gets or all plain puts. */
+  static Message createBatch(List<Request> requests) {
+    return requests.getFirst().isRead()
+        ? createPost(
+            "/v1/batch-gets", Map.of("keys", requests.stream().map(get -> get.key).toList()))
+        : createPost(
+            "/v1/batch-writes",
+            Map.of(
+                "operations",
+                requests.stream().map(put -> Map.of("put", put.key, "value", put.value)).toList()));
+  }
+
   static Message createPost(String path, Map<String, ?> body) {
     return new Message("POST", path, Recording.formatJson(body));
   }

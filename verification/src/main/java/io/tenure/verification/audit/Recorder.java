@@ -98,6 +98,9 @@ final class Recorder {
       connections.createApis().forEach(api -> repeatStep(createWorker(api)::awaitExpiry));
     }
     connections.createApis().forEach(api -> repeatStep(createWorker(api)::scanKeys));
+    HttpApi batchApi = connections.createHttpApi();
+    CallWorker batchWorker = createWorker(batchApi);
+    repeatStep(() -> batchWorker.accessKeys(batchApi));
     if (connections.isSecure()) {
       repeatStep(createWorker(connections.createHttpApi("invalid"))::writeWithoutAuthorization);
     }
@@ -125,6 +128,7 @@ final class Recorder {
             worker -> () -> worker.useLockGroup(connections.getClient()),
             worker -> worker::transferAmount,
             worker -> worker::readBalances,
+            worker -> worker::rewriteLeasedKey,
             worker -> worker::swapValue,
             worker -> worker::incrementCounter,
             worker -> worker::processJobs);

@@ -59,7 +59,10 @@ final class ResourceChecks {
     }
     run.listEvents(ResourceCall.class).forEach(this::checkOutcome);
     new TransferChecks(findings, this::getKeyChanges)
-        .checkCalls(listCalls(CallType.TRANSFER), listCalls(CallType.GET_ATOMICALLY));
+        .checkCalls(
+            listCalls(CallType.TRANSFER),
+            listCalls(CallType.PUT).stream().filter(put -> put.request().lease != 0).toList(),
+            listCalls(CallType.GET_ATOMICALLY));
     listCalls(CallType.SWAP).forEach(this::checkSwap);
     listCalls(CallType.INCREMENT).stream()
         .collect(Collectors.groupingBy(call -> call.request().key))
@@ -79,7 +82,8 @@ final class ResourceChecks {
           case CONDITION_FAILED -> type == CallType.SWAP || type == CallType.INCREMENT;
           case LOCK_HELD -> type == CallType.ACQUIRE;
           case STALE_TOKEN -> type == CallType.RELEASE || type == CallType.CLAIM;
-          case LEASE_NOT_FOUND -> type == CallType.ACQUIRE || type == CallType.CLAIM;
+          case LEASE_NOT_FOUND ->
+              type == CallType.ACQUIRE || type == CallType.CLAIM || call.request().lease != 0;
           case NOT_AUTHORIZED, UNEXPECTED -> false;
         };
     findings.expect(Check.DOCUMENTED_ERRORS, isDocumented, "an outcome that fits the call", call);

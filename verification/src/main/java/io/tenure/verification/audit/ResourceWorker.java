@@ -29,6 +29,7 @@ final class ResourceWorker {
   static final long MAX_COUNTER_VALUE = 1L << 44;
   static final int MAX_ATTEMPTS = 2;
   static final String CALL_LOCKS = "call/";
+  static final String LEASED_KEY = "leased";
   static final String QUEUE = "{jobs}/queue/";
   static final String DEAD_LETTERS = "{jobs}/dead/";
 
@@ -152,8 +153,31 @@ final class ResourceWorker {
   void readBalances() throws InterruptedException {
     Request read = Request.create(CallType.GET_ATOMICALLY, "");
     read.keys = shuffleAccounts();
+    if (random.nextBoolean()) {
+      read.keys.add(getTag(random.nextInt(ACCOUNT_COUNT)) + LEASED_KEY);
+    }
     recordCall(read);
     Thread.sleep(random.nextInt(100));
+  }
+
+  /**
+   * Writes random values under a lease that is not renewed. An atomic read of that key can have no
+   * intents, and uses read locks.
+   */
+  void rewriteLeasedKey() throws InterruptedException {
+    Request grant =
+        Request.create(CallType.GRANT_LEASE, getTag(random.nextInt(ACCOUNT_COUNT)) + LEASED_KEY);
+    grant.ttlMillis = PERIOD_MILLIS;
+    Reply lease = recordCall(grant);
+    do {
+      if (lease.isOk()) {
+        Request put = Request.create(CallType.PUT, grant.key);
+        put.value = Long.toString(random.nextLong(1, MAX_COUNTER_VALUE));
+        put.lease = lease.lease();
+        recordCall(put);
+      }
+      Thread.sleep(random.nextInt(400));
+    } while (lease.isOk() && System.nanoTime() < lease.deadlineNanos());
   }
 
   /** Replaces a value and gets the previous one, at times on the condition of its last own one. */

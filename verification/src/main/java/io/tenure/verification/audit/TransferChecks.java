@@ -57,14 +57,20 @@ final class TransferChecks {
     this.changesByKey = changesByKey;
   }
 
-  void checkCalls(List<ResourceCall> transfers, List<ResourceCall> reads) {
+  void checkCalls(
+      List<ResourceCall> transfers, List<ResourceCall> leasedPuts, List<ResourceCall> reads) {
     transfers.forEach(this::checkTransfer);
+    for (ResourceCall put : leasedPuts) {
+      if (put.reply().isOk()) {
+        getAccount(put.request().key).accesses.add(new Access(put.reply().version(), false, put));
+      }
+    }
     reads.stream().filter(read -> read.reply().isOk()).forEach(this::checkRead);
     accounts.forEach(
         (key, account) -> {
           findings.expect(
               Check.TRANSFERS,
-              account.indexesByDelta.isEmpty(),
+              account.indexesByDelta.isEmpty() || isLeased(key),
               "a transfer for each change",
               key,
               account.indexesByDelta);
@@ -92,14 +98,18 @@ final class TransferChecks {
     String[] values = read.reply().value().split(",", -1);
     long sum = 0;
     for (int i = 0; i < values.length; i++) {
-      Account account = getAccount(read.request().keys.get(i));
+      String key = read.request().keys.get(i);
+      if (isLeased(key) && values[i].isEmpty()) {
+        continue; // Its absence identifies no index.
+      }
+      Account account = getAccount(key);
       long balance = ResourceChecks.parseCounter(values[i]);
       Long index = account.indexesByBalance.get(balance);
       findings.expect(Check.ATOMIC_READS, index != null, "balances of the final feed", read);
       if (index != null) {
         account.accesses.add(new Access(index, true, read));
       }
-      sum += balance;
+      sum += isLeased(key) ? 0 : balance;
     }
     findings.expect(Check.ATOMIC_READS, sum == 0, "only whole transfers", read);
   }
@@ -125,6 +135,11 @@ final class TransferChecks {
         lastStarted = access;
       }
     }
+  }
+
+  /** Such a key has random values instead of a balance, and no transfer changes it. */
+  private static boolean isLeased(String key) {
+    return key.endsWith(ResourceWorker.LEASED_KEY);
   }
 
   private Account getAccount(String key) {

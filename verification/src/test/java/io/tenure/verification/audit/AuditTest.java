@@ -116,6 +116,19 @@ class AuditTest {
   }
 
   @Test
+  void failsOnAtomicReadOfLeasedKeyBeforeItsPut() {
+    ResourceCall put =
+        findEvent(ResourceCall.class, call -> call.request().lease != 0 && call.reply().isOk());
+    Request read = Request.create(CallType.GET_ATOMICALLY, "");
+    read.keys = List.of(put.request().key);
+    Reply reply = Reply.ofValue(0, put.request().value);
+    Event early = new ResourceCall(read, reply, put.startNanos() - 2, put.startNanos() - 1);
+
+    assertThat(RecordedRun.checkEvents(addEvent(early)).getViolatedChecks())
+        .containsExactly(Check.ATOMIC_READS);
+  }
+
+  @Test
   void failsOnRefusedTransferThatTookEffect() {
     ResourceCall transfer = findTransfer();
     events = events.stream().filter(event -> !event.equals(transfer)).toList();
