@@ -21,6 +21,9 @@ A model that had written none of this code reviewed each exemption, and tried to
 
 The stricter checks found no bug in the product.
 
+A second model checked the three limits against `SiteRules` and S1, and found each justified. None applies to a single site. With a standby's primary changed to commit without its secondaries,
+`SiteCommitsAreDurable` failed on 4 of 4 seeds from 21900000 on, in one of them at the first record after a snapshot.
+
 ## Three commits of the client
 
 | Commit | Verdict |
