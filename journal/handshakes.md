@@ -13,7 +13,7 @@ further endpoints, which added more.
 | --- | --- |
 | A timeout counts only the peer's delay, on both ends | A queue must not discard work |
 | A loop has at most 16 outbound handshakes per address | The first finish while the others have cost nothing |
-| Handshakes get 1 ms of each iteration | Heartbeats and calls continue |
+| Handshakes get 1 ms of each iteration, and [later](manager-failover-at-scale.md#on-the-fleet) up to half of a long one | Heartbeats and calls continue |
 | Started handshakes go first, then outbound starts, then new inbound ones | Accepted callers depend on a server's outbound connections |
 | Connections for calls overtake those of feed readers | A gateway opens one per reader and node |
 | Session resumption, and BoringSSL for clients on Linux | Less work per handshake |

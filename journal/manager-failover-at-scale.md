@@ -21,7 +21,42 @@ The command had been broken for some time, because nothing runs it. The simulato
 
 ## Results
 
-The measurements follow below.
+That command on three cores of a busy machine, with a stack sampler in each manager. **Each row is one run,** and they did not alternate. Times are in seconds, with the elections in parentheses.
+
+| Version | The leader and a node fall silent, until the new map | The leader is killed, until all have attached | Every manager and node restarts |
+| --- | --- | --- | --- |
+| 9adb162a | 1.63 (1); an earlier run had 2 elections | 4.01 (1) | 46.0 (2) |
+| Spare connections alone | 1.18 (1) | 0.99 (1) | 34.2 (2) |
+| a678a3c8: also heartbeats, metaspace, the search beside a late leader and the limit on planning | 0.85 (1) | 0.54 (1) | 22.3 (2) |
+| 04ab62c9, at a load average of 146, which left it about one core | 2.50 (1) | 1.89 (2) | 33.1 (1) |
+
+### On the fleet
+
+b3f90ee9 ran once on 150 nodes with 50 GB. The death of the leader's machine took **one election,** and stalled calls for 2.8 s. Calm periods had calls of 1.5 s. The target of 1 s is missed.
+
+After the power loss, there was one election too. In seconds after the power's return:
+
+| Event | Time |
+| --- | --- |
+| A manager leads | 5 |
+| The nodes' `main` starts | 13 to 16 |
+| The stores are open, and the logs replayed | 17 to 24 |
+| The 14 nodes whose logs were kept have registered | 19 to 38 |
+| First calls; the full rate | 24; 34 to 36 |
+| Under 1,000 failures a second; the p99 is calm; the last failure | 56; 62; 72 |
+
+The earlier run had the full rate after 53 s, but ten times the data. 7.9 million calls failed, and both targets are missed.
+
+**Nodes still waited 2 to 14 s for a leader that was up,** without any error, and longest on the managers' machines. So the storm of refused handshakes, which that commit prevented, was not the whole cause.
+`HandshakeQueue` gave handshakes 1 ms of each iteration, which is a few steps a second on a leader whose iterations are long. They now get up to half of the time, and 50 ms per iteration.
+That cause is inferred from the code, and **the change has not run on a fleet.**
+
+## What remains
+
+- The nodes' JVM needs 10 s longer than the manager's to reach `main`. Touching its heap is the suspect.
+- The leader marks nodes as down as soon as the first has registered, although all are starting. That run had 9,133 evictions and 4,264 failovers. A grace period for a restart of the whole cluster would spare most.
+- A busy heartbeat counts only once its sender's report names the leader, and reports are 100 ms apart. A leader that stalls in its first iteration may thus be unprotected, which may explain the last row's second election.
+- The first attach requests, classification and planning of a new leader run in cold code, for 0.3 s on a free core.
 
 ## Options that lost
 

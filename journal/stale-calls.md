@@ -33,4 +33,6 @@ The simulator, with 150 clients behind a gateway, 48 partitions, 1 ms of CPU per
 | Last failure | 38 s | 16 s |
 | Failed calls | 28,600 | 15,700 |
 
-The backlog had kept the nodes from recovering at all. The remaining failures are the calls of the outage itself, which now end sooner and definitely.
+On [the fleet](manager-failover-at-scale.md#on-the-fleet), the cluster still served up to 750,000 calls a second while its last nodes joined. The median fell below 1 s about 15 s after the last known registration, and the p99 10 s later.
+
+In the simulator, the backlog had kept the nodes from recovering at all. The remaining failures are the calls of the outage itself, which now end sooner and definitely.
