@@ -128,7 +128,7 @@ None lost a lease or evicted a replica. Other work probably shared the CPUs in t
 | Small units | 3.0 / 10.6; 3.0 / 9.5 | 14.2; 14.4 | 24.0; 24.4 |
 
 A node allocated 127 MB/s either way. But its loop enters 1,700 compiled methods instead of 1,300, and [each costs a trap when ZGC changes its phase](loop-tail.md#what-a-collection-costs): 11 ms per change instead of 7, in one run on the busy machine.
-Twenty seconds have few collections, so **a higher p99 over minutes is not excluded.** A longer comparison was started, and was worthless because a build took half of its CPUs.
+Twenty seconds have few collections, so **a higher p99 over minutes is not excluded.** A longer comparison was started, and was invalid because a build took half of its CPUs.
 
 ### A starved node
 
