@@ -272,6 +272,48 @@ def test_interrupted_acquisition_is_not_renewed(server, client, monkeypatch):
     assert len(server.requests) == 1
 
 
+def raise_interrupt(*arguments, **options):
+    raise KeyboardInterrupt
+
+
+def test_interrupt_after_grant_abandons_lease(server, client, monkeypatch):
+    server.responses.append((200, GRANT))
+    lease = client.grant_lease("name", ttl=3600)
+    monkeypatch.setattr(lease, "_add_lock", raise_interrupt)
+    with pytest.raises(KeyboardInterrupt):
+        client.acquire_lock("name", lease=lease)
+    assert lease.lost.is_set()
+
+
+def test_interrupted_release_abandons_lease(server, client, monkeypatch):
+    server.responses.append((200, GRANT))
+    lease = client.grant_lease("name", ttl=3600)
+    lock = client.acquire_lock("name", lease=lease)
+    monkeypatch.setattr(Transport, "_send_request", raise_interrupt)
+    with pytest.raises(KeyboardInterrupt):
+        lock.release()
+    assert lease.lost.is_set()
+
+
+def test_invalid_acquisition_keeps_lease(server, client):
+    server.responses.append((200, GRANT))
+    lease = client.grant_lease("name", ttl=3600)
+    with pytest.raises(TypeError):
+        client.acquire_lock("name", lease=lease, holder=object())
+    with pytest.raises(ValueError, match="wait must be"):
+        client.acquire_lock("name", lease=lease, wait=-1)
+    with pytest.raises(ValueError, match="lease must be a Lease"):
+        client.acquire_lock("name", lease=lease.id)
+    assert lease.is_held() and len(server.requests) == 1
+
+
+@pytest.mark.parametrize("name", ["prefixes", "kinds", "partitions"])
+def test_feed_refuses_string_for_sequence(server, client, name):
+    server.responses.append((200, START_EVENT + END_EVENT))
+    with pytest.raises(TypeError, match=f"^{name} must be a sequence"):
+        client.read_feed(**{name: "12"})
+
+
 def test_retry_goes_to_next_address_of_name(server, monkeypatch):
     server.responses.extend([create_error(503, "unavailable"), (200, {"version": 1})])
     hosts, create_connection, resolve_name = [], socket.create_connection, socket.getaddrinfo

@@ -47,7 +47,7 @@ from ._status import (
     decode_lock_info,
 )
 from ._transaction import Transaction
-from ._transport import RETRY_WINDOW, Transport, add_query, build_path
+from ._transport import RETRY_WINDOW, Transport, add_query, build_path, encode_body
 
 CLAIMS_PATH = "/v1/claims"
 DEFAULT_TTL = 10
@@ -246,10 +246,14 @@ class Client:
         path = build_path("locks", name)
         if lease is None:
             return self._request_grant(path, parameters, ttl, wait, on_lost, group, lambda lock, _: lock)
-        if ttl is not None or group or lease._transport is not self._transport:
-            raise ValueError("lease must have been granted by this client, and excludes ttl and group")
-        lock = LeasedLock(lease, lease._request_grant(path, parameters, check_wait(wait)), on_lost)
-        return self._start_hold(lock, partial(lease._add_lock, lock), lambda: lock)
+        if ttl is not None or group or not isinstance(lease, Lease) or lease._transport is not self._transport:
+            raise ValueError("lease must be a Lease that this client has granted, and excludes ttl and group")
+        # An invalid argument must raise here, where it does not end the lease.
+        check_wait(wait)
+        encode_body(parameters)
+        with lease._abandon_on_interrupt():
+            lock = LeasedLock(lease, lease._request_grant(path, parameters, wait), on_lost)
+            return self._start_hold(lock, partial(lease._add_lock, lock), lambda: lock)
 
     def get_lock_info(self, name: str) -> LockInfo | None:
         """Returns None if the lock is free."""

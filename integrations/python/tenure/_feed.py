@@ -30,9 +30,10 @@ class FeedOptions(TypedDict, total=False):
 def encode_feed_options(options: FeedOptions, allowed_names: Iterable[str] = FeedOptions.__annotations__) -> Json:
     if unknown_names := options.keys() - allowed_names:
         raise TypeError(f"the keyword arguments {sorted(unknown_names)} are unknown; expected {list(allowed_names)}")
+    for name in ("prefixes", "kinds", "partitions"):
+        if isinstance(value := options.get(name), str):
+            raise TypeError(f"{name} must be a sequence of {name}, but is the string {value!r}")
     prefixes, partitions = options.get("prefixes"), options.get("partitions")
-    if isinstance(prefixes, str):
-        raise TypeError(f"prefixes must be a sequence of prefixes, but is the string {prefixes!r}")
     return {
         "from": options.get("start", "latest"),
         "cursor": options.get("cursor"),

@@ -1,6 +1,7 @@
 """An explicit lease, and the locks that are acquired under it."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from functools import partial
 
 from ._clock import read_clock
@@ -63,6 +64,17 @@ class Lease(GrantHold):
         if lock.lost.is_set():
             self._stop_renewal(lost=True)
 
+    @contextmanager
+    def _abandon_on_interrupt(self) -> Iterator[None]:
+        """A signal handler's exception may leave a grant without a holder, which only the end of the lease frees."""
+        try:
+            yield
+        except TenureError:
+            raise
+        except BaseException:
+            self._stop_renewal(lost=True)
+            raise
+
     def _request_grant(self, path: str, parameters: Json, wait: float) -> Json:
         """Gives the lease up if it may hold the lock after a failure, because only its end would free that grant."""
         wait_deadline = read_clock() + wait
@@ -87,9 +99,6 @@ class Lease(GrantHold):
                     if read_clock() >= wait_deadline:
                         raise TenureError("lock_held", error.message) from None
                     self._state.get().stopped.wait(REFUSAL_DELAY)
-            except BaseException:
-                self._stop_renewal(lost=True)
-                raise
 
 
 class LeasedLock(Lock):
@@ -103,6 +112,10 @@ class LeasedLock(Lock):
 
     def _get_deadline(self) -> float:
         return self._lease._deadline
+
+    def release(self) -> None:
+        with self._lease._abandon_on_interrupt():
+            super().release()
 
     def _send_release(self) -> None:
         try:
