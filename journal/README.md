@@ -144,6 +144,7 @@ Name a design note `with-hyphens.md` and a note on a bug `with_underscores.md`. 
 - [One pool for all tests](test-pool.md)
 - [Testing shared locks, lock sets, transactions and jobs](testing-locks-and-jobs.md)
 - [Testing transactions across partitions, lock groups and calls without a session](testing-transactions-groups-and-gateways.md)
+- [Testing HTTP batches, the created Java client, and leases in Python and Go](testing-batches-and-client-leases.md)
 - [Thread scheduling](thread-scheduling.md)
 - [Throughput and tail latency on one machine](throughput.md)
 - [Finding the busiest keys and callers](traffic-sampling.md)
