@@ -5,7 +5,7 @@ Name a design note `with-hyphens.md` and a note on a bug `with_underscores.md`. 
 
 ## Design notes
 
-151 notes. Each has a problem, the options with their numbers, and the decision.
+162 notes. Each has a problem, the options with their numbers, and the decision.
 
 - [What each overload mechanism is worth](ablation.md)
 - [Waiters that are no longer there](absent-waiters.md)
@@ -58,7 +58,9 @@ Name a design note `with-hyphens.md` and a note on a bug `with_underscores.md`. 
 - [Checking a remote fence in one round trip](fence-check-in-one-round-trip.md)
 - [Fenced writes outside the lock's partition](fenced-writes.md)
 - [The fleet after the changes to health, peers and placement](fleet-after-batching.md)
+- [The fleet after the fixes for its four misses](fleet-after-its-findings.md)
 - [The campaign on 24 and 150 nodes](fleet-campaign.md)
+- [A gateway in a mass failover](gateway-mass-failover.md)
 - [A gateway on several cores](gateway-threads.md)
 - [Gateways](gateway.md)
 - [TLS handshakes that queue](handshakes.md)
@@ -77,6 +79,7 @@ Name a design note `with-hyphens.md` and a note on a bug `with_underscores.md`. 
 - [Key-value separation](key-value-separation.md)
 - [Recovery that sustains its own cause](large-clusters.md)
 - [Large machines](large-machines.md)
+- [A client that starts during an outage, and its metrics](lazy-client.md)
 - [One lease table with an undo log](lease-table.md)
 - [Assumptions about libraries and the file system](library-assumptions.md)
 - [The load generator](load-generator.md)
@@ -84,10 +87,13 @@ Name a design note `with-hyphens.md` and a note on a bug `with_underscores.md`. 
 - [Lock groups](lock-groups.md)
 - [Ending the descendants of `lock run`](lock-run.md)
 - [Lock sets](lock-sets.md)
+- [Learners that were rotated and never joined](long-copies.md)
+- [The loop's allocations and cache misses](loop-memory.md)
 - [Loop pacing and the event loop's costs](loop-pacing.md)
 - [The tail of the production shape](loop-tail.md)
 - [History of a log that is behind its state](lost-last-batch.md)
 - [A test of malformed input](malformed-input.md)
+- [The manager leader's failover with 150 nodes](manager-failover-at-scale.md)
 - [Old manager disks](manager-old-disks.md)
 - [Raft for the managers](manager-raft.md)
 - [The cost of many partitions on one node](many-partitions.md)
@@ -109,8 +115,10 @@ Name a design note `with-hyphens.md` and a note on a bug `with_underscores.md`. 
 - [Plain use of the standby, shared processes, `dev --listen` and the Kafka connector](plain-use-of-standby-hosts-and-kafka.md)
 - [Processes and the launcher](processes.md)
 - [Measuring in the production shape](production-shape.md)
+- [The remaining calls of Java in Python and Go](python-and-go-parity.md)
 - [Read-lease length](read-lease-length.md)
 - [Read leases belong to a connection](read-leases.md)
+- [Atomic reads of keys with a lease](read-locks.md)
 - [Rebuilding a busy partition](rebuild.md)
 - [Expiry by record ages](record-ages.md)
 - [Renewal timing](renewal-timing.md)
@@ -119,6 +127,7 @@ Name a design note `with-hyphens.md` and a note on a bug `with_underscores.md`. 
 - [Request deduplication](request-deduplication.md)
 - [Retention by each record's time](retention-by-record-time.md)
 - [A review of the speed changes since 974cac74](review-of-speed-changes.md)
+- [Review of the checks of two sites](review-of-two-site-checks.md)
 - [RocksDB as the state store](rocksdb-state-store.md)
 - [Roofline](roofline.md)
 - [Cached rows in segments](row-segments.md)
@@ -134,6 +143,7 @@ Name a design note `with-hyphens.md` and a note on a bug `with_underscores.md`. 
 - [The cluster simulator](simulation.md)
 - [The speed of Python, Go and the command line](speed-of-other-interfaces.md)
 - [Write-back spread over the checkpoint](spread-write-back.md)
+- [Calls that waited through an outage](stale-calls.md)
 - [Copying, sealing and promoting partitions](standby-copy.md)
 - [The managers and clients of a standby](standby-managers-and-clients.md)
 - [State cache](state-cache.md)
@@ -142,9 +152,9 @@ Name a design note `with-hyphens.md` and a note on a bug `with_underscores.md`. 
 - [What storage costs a node, and whether to write values fewer times](storage-costs.md)
 - [The submission queue](submission-queue.md)
 - [One pool for all tests](test-pool.md)
+- [Testing HTTP batches, the created Java client, and leases in Python and Go](testing-batches-and-client-leases.md)
 - [Testing shared locks, lock sets, transactions and jobs](testing-locks-and-jobs.md)
 - [Testing transactions across partitions, lock groups and calls without a session](testing-transactions-groups-and-gateways.md)
-- [Testing HTTP batches, the created Java client, and leases in Python and Go](testing-batches-and-client-leases.md)
 - [Thread scheduling](thread-scheduling.md)
 - [Throughput and tail latency on one machine](throughput.md)
 - [Finding the busiest keys and callers](traffic-sampling.md)
