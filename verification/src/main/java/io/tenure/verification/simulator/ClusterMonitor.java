@@ -10,10 +10,13 @@ import io.tenure.protocol.map.SiteState;
 import io.tenure.simulation.Simulation;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +34,9 @@ public final class ClusterMonitor {
    * The partitions whose reference ends in records that a forced recovery put in place of others.
    */
   private final BitSet divergedPartitions = new BitSet();
+
+  private final Map<Integer, NavigableMap<Long, LogRecord>> siteRecordsByPartition =
+      new HashMap<>();
 
   private final List<ClusterObserver> observers = new ArrayList<>();
   private final List<ClusterObserver.EventObserver> eventObservers = new ArrayList<>();
@@ -84,6 +90,15 @@ public final class ClusterMonitor {
 
   CommittedLog getCommittedLog(int partition) {
     return committedLogs.get(partition);
+  }
+
+  /**
+   * Returns the records that this site of a pair has committed, by index. They include those that a
+   * forced promotion has lost, which the {@link CommittedLog} omits (S6). Empty without a pair.
+   */
+  public NavigableMap<Long, LogRecord> getSiteRecords(int partition) {
+    return Collections.unmodifiableNavigableMap(
+        siteRecordsByPartition.getOrDefault(partition, Collections.emptyNavigableMap()));
   }
 
   void notifyObservers(Consumer<ClusterObserver> notification) {
@@ -150,6 +165,9 @@ public final class ClusterMonitor {
   void reportCommittedRecord(SimulatedNode node, int partition, LogRecord record) {
     CommittedLog log = getCommittedLog(partition);
     if (pair != null && site != null) {
+      siteRecordsByPartition
+          .computeIfAbsent(partition, _ -> new TreeMap<>())
+          .put(record.getIndex(), record);
       ClusterMonitor pairMonitor = pair.getCluster().getMonitor();
       pairMonitor.notifyObservers(
           observer -> observer.onSiteCommitted(node, partition, record.getIndex(), record));

@@ -195,6 +195,9 @@ final class ObservedLogStore implements LogStore {
   private boolean mayBeDue(int partition, long index) {
     CommittedLog log = monitor.getCommittedLog(partition);
     LogRecord record = log.findRecord(index);
+    if (record == null) {
+      record = monitor.getSiteRecords(partition).get(index);
+    }
     if (record != null && record.getKind() == LogRecord.Kind.EPOCH_START) {
       // It has no change, and its time can precede the one that its primary then adopts (R11).
       return mayBeDue(partition, record.getPreviousIndex());

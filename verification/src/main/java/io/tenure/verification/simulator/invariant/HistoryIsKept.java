@@ -1,10 +1,12 @@
 package io.tenure.verification.simulator.invariant;
 
 import io.tenure.core.store.HistoryBounds;
+import io.tenure.protocol.log.LogRecord;
 import io.tenure.protocol.map.PartitionConfig;
 import io.tenure.verification.simulator.CommittedLog;
 import io.tenure.verification.simulator.SimulatedCluster;
 import io.tenure.verification.simulator.SimulatedNode;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -81,6 +83,9 @@ public final class HistoryIsKept extends Invariant {
     if (log.getRecordsFrom(index).stream().limit(1).anyMatch(node.getLog(partition)::isSaved)) {
       return; // The record has moved to a file of lost records (R7).
     }
+    if (isSavedLostTail(node, partition, index, commitIndex)) {
+      return;
+    }
     if (node.findReplicas() == null && node.hasStateOfAnotherTime()) {
       // The fault has destroyed the replica: its log does not lead to its state.
       return;
@@ -103,6 +108,23 @@ public final class HistoryIsKept extends Invariant {
           index,
           partition);
     }
+  }
+
+  /**
+   * Returns whether a forced promotion has lost every record from {@code fromIndex} to {@code
+   * toIndex}, and {@code node} has saved the first change among them, if there is one (S10).
+   */
+  private boolean isSavedLostTail(SimulatedNode node, int partition, long fromIndex, long toIndex) {
+    Collection<LogRecord> siteRecords =
+        cluster.getMonitor().getSiteRecords(partition).subMap(fromIndex, toIndex + 1).values();
+    return !siteRecords.isEmpty()
+        && cluster.getCommittedLog(partition).getRecordsFrom(fromIndex).stream()
+            .limit(1)
+            .allMatch(record -> record.getIndex() > toIndex)
+        && siteRecords.stream()
+            .filter(record -> record.getKind() == LogRecord.Kind.EFFECTS)
+            .limit(1)
+            .allMatch(node.getLog(partition)::isSaved);
   }
 
   private boolean hasOtherCopy(Replica deleted, long index) {

@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The first seeds of two sites. */
 @Tag("slow")
@@ -27,5 +29,12 @@ class SitePairRunTest {
     assertThat(results)
         .flatMap(result -> result.coverage().getCounts().keySet())
         .contains("site.switchovers", "site.forced_promotions", "site.lost_records");
+  }
+
+  /** A replaced site's log starts in its lost records, or its trim mark is among them. */
+  @ParameterizedTest
+  @ValueSource(longs = {24000115, 24000221})
+  void checksHistoryOfReplacedSiteByItsOwnRecords(long seed) {
+    assertThat(new SitePairRun(seed).execute().failure()).isNull();
   }
 }
