@@ -42,7 +42,10 @@ Commit b3f90ee9, in the order preload, `faults`, floor, `power`, and 1,000,000 o
 
 The machines' kernels take more CPU than Tenure does: 1.5 of a calm server's 2.3 busy cores, of which the nodes' own system calls are 0.34. The rest is probably the network's tunnel.
 
-## Question for 21 machines
+## Questions for the final commit
 
-Does a rolling upgrade from 0.2.0 fail a call or lose a lease at the full load per node? One machine runs it only on three nodes at a few hundred calls a second, without network delay.
-It needs each zone to hold several machines, but not the full size.
+1. Does a rolling upgrade from 0.2.0 fail a call or lose a lease? It has run only on three nodes at a few hundred calls a second, and the managers' link, which changed, is stressed only by 150 nodes.
+2. Do the faults lose no lease with the whole 500 GB, with which the loss was seen?
+3. Do nodes find the leader at once after a power loss, with more time for handshakes? Smaller clusters never showed that delay.
+
+I first planned 21 machines for the upgrade alone. The other two need the full size, so one cluster answers all three.
