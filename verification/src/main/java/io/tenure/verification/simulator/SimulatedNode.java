@@ -409,6 +409,11 @@ public final class SimulatedNode extends SimulatedServer {
     return storage.replaceStoredRow(key, _ -> DelayedStateStore.DAMAGED_VALUE);
   }
 
+  /** Returns the size of the keys and values in the state store. */
+  public long getStoredStateBytes() {
+    return storage.getStoredStateBytes();
+  }
+
   /** Returns the stored rows of {@code key}, one for each keyspace that has it. */
   List<byte[]> findStoredRows(String key) {
     return List.copyOf(storage.findStoredRows(key).values());

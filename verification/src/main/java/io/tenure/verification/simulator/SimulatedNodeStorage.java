@@ -119,6 +119,10 @@ final class SimulatedNodeStorage implements NodeStorage {
     return logStore;
   }
 
+  long getStoredStateBytes() {
+    return stateStore.getStoredBytes();
+  }
+
   @Override
   public StateStore openStateStore(NodeContext context) {
     stateStore.simulateCrash(random);

@@ -87,6 +87,7 @@ public final class StoreWriter {
     }
     dirtyBytes += addedBytes;
     if (state.rows.getDirtyBytes() > MAX_PARTITION_DIRTY_BYTES
+        || state.leases.getChangedBytes() > MAX_PARTITION_DIRTY_BYTES
         || state.leases.getChangedRowCount() > MAX_PARTITION_DIRTY_LEASE_ROWS
         || state.requests.getDirtySessionCount() > MAX_PARTITION_DIRTY_SESSIONS) {
       writeState(state);

@@ -14,15 +14,22 @@ final class ChangedRows {
   private record RowVersion(MetadataRow<?> row, Effect effect, long deadlineIndex) {}
 
   private List<MetadataRow<?>> rows = new ArrayList<>();
+  private long storedBytes;
 
   int getSize() {
     return rows.size();
+  }
+
+  /** Returns the sum of {@link MetadataRow#estimateStoredBytes}, with the removed rows. */
+  long getStoredBytes() {
+    return storedBytes;
   }
 
   void addRow(MetadataRow<?> row) {
     if (row.changedRowIndex < 0) {
       row.changedRowIndex = rows.size();
       rows.add(row);
+      storedBytes += row.estimateStoredBytes();
     }
   }
 
@@ -33,6 +40,7 @@ final class ChangedRows {
       addRow(row);
       return;
     }
+    storedBytes -= row.estimateStoredBytes();
     MetadataRow<?> last = rows.removeLast();
     if (row.changedRowIndex < rows.size()) {
       last.changedRowIndex = row.changedRowIndex;
@@ -61,6 +69,7 @@ final class ChangedRows {
       }
     }
     rows = new ArrayList<>();
+    storedBytes = 0;
     batch.addBytes(byteCount);
     batch.addChange(target -> writeRows(keyspace, removedRows, versions, target));
   }
@@ -86,6 +95,7 @@ final class ChangedRows {
   void markAllStored() {
     rows.forEach(ChangedRows::markStored);
     rows = new ArrayList<>();
+    storedBytes = 0;
   }
 
   private static void markStored(MetadataRow<?> row) {

@@ -248,6 +248,11 @@ public final class LeaseTable extends LeaseIndex {
     return changedRows.getSize();
   }
 
+  /** Returns the estimated size of those rows in a store batch. */
+  public long getChangedBytes() {
+    return changedRows.getStoredBytes();
+  }
+
   /** Notes that the store has every change made so far. */
   public void markAllStored() {
     changedRows.markAllStored();
