@@ -16,9 +16,9 @@ Holding back every backlog read was a regression, found by a model tester: 80 sl
 
 **Test.** `StalledFeedReaderTest.leavesOtherPrincipalsTheirShareOfAPrimary`. On real processes, 40 transactions of 4 MB beside 700 stalled streams took at most 0.65 s each.
 
-## Still open: a burst of backlog readers
+## A burst of backlog readers
 
-The test of the backlog reader opened 64 stalled readers at once, and allowed 500 ms per poll. A change of the managers shifted its seed, and it failed. It now adds readers only until the pool is under pressure, which is a lighter workload.
+The test of the backlog reader opened 64 stalled readers at once, and allowed 500 ms per poll. A change of the managers shifted its seed, and it failed. It was first given a lighter workload, and the old workload a bound of 2.5 s. Both changes are undone.
 
 A model that had not written that change ran the old workload on seeds 1 to 16, with a pool of 16 MiB. The burst takes the pool to between 87% and 91%.
 
@@ -28,4 +28,28 @@ A model that had not written that change ran the old workload on seeds 1 to 16, 
 | Another principal cannot charge 1,000 bytes | 12 for 1.7 s; 1 and 13 for 60 ms |
 
 So the failure was the product's, and the old test had passed by its seed. By reading, `BacklogReader.canRead` admits a read of up to 512 KiB for every stream that is within its share, and later holds back a stream whose own 16 KiB exceed it.
-No fix was tried. `servesABacklogReaderOnceABurstOfStalledOnesIsClosed` keeps the old workload, but bounds the wait by 2.5 s.
+
+**Fix.** No read is admitted without its memory:
+
+1. A stream is charged for its pending reads.
+2. Under pressure, a read is limited to the unused share, but is at least 32 KiB or one record. A stream reads a cached chunk again in parts if it exceeds that limit.
+3. `SharedReads` applies that limit also to a read that it shares.
+4. Only a stream without pending output may exceed its share.
+5. A stream whose unused share is below 512 KiB is checked on every tick, not every fourth, because its reads are smaller.
+
+The table gives the old workload in the simulator, on seeds 1 to 16. The pool's use is sampled every 20 ms during the burst. The rate is that of the healthy reader in the second after its first 10 changes.
+
+| Parts | Seeds with a wait above 500 ms | Highest use of the pool | MB/s |
+| --- | --- | --- | --- |
+| None | 3 | 97% | 0 on 3 seeds, otherwise 9.0 to 18.8 |
+| 2 | 1 | 116% | 1.8 to 18.8 |
+| 1, 2 | 4 | 124% | 0 to 18.8 |
+| 2 to 5 | 0 | 107% | 4.0 to 18.8 |
+| All | 0, and the longest wait is 48 ms | 88%, and 82% once the burst has ended | 5.6 to 11.9 |
+
+The first guess, that parts 1 and 2 suffice, was wrong. By reading, a small read waited for another stream's large one and got all its records. Parts 3 to 5 were not measured separately.
+
+**Cost.** Under pressure, a healthy reader is up to 40% slower than it typically was (5.6 against about 10 MB/s on the worst seed), and streams share fewer frames. Nothing was measured on real processes.
+By reading, enough idle streams can still fill the pool with one record each, until the stalled ones are closed.
+
+**Test.** `servesABacklogReaderBesideStalledOnesOfItsPrincipal`, in its original form, passes on all 16 seeds.

@@ -21,6 +21,13 @@ public final class MemoryAccount {
     return !pool.isUnderPressure() || usedBytes + byteCount <= pool.computeShareBytes(principal);
   }
 
+  /**
+   * Returns the largest {@code byteCount} that {@link #canCharge} allows, which may be negative.
+   */
+  public long computeAvailableBytes() {
+    return pool.isUnderPressure() ? pool.computeShareBytes(principal) - usedBytes : Long.MAX_VALUE;
+  }
+
   /** Like {@link #canCharge}, for work that keeps or ends a hold. It may use the pool's reserve. */
   public boolean canChargeReserve(long byteCount) {
     return pool.hasReserve() || canCharge(byteCount);

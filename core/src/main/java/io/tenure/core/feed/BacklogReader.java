@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class BacklogReader {
   // Reads are limited by their expected size, so that many short gaps are read concurrently.
   private static final int MIN_READ_BYTES = 32 << 10;
-  private static final int MAX_READ_BYTES = 512 << 10;
+  static final int MAX_READ_BYTES = 512 << 10;
   private static final int MAX_PENDING_BYTES_PER_NODE = 4 << 20;
   private static final int MAX_PENDING_BYTES_PER_STREAM = 2 << 20;
 
@@ -212,12 +212,25 @@ final class BacklogReader {
         MAX_READ_BYTES);
   }
 
-  /** Only a record above the size of a read can take a stream far beyond its share. */
+  /**
+   * Only a stream without pending output may exceed its share, by one minimal read. Only a record
+   * above the size of a read can take it far beyond.
+   */
   private boolean canRead(FeedStream stream) {
     return !stream.backlog.isEmpty()
         && stream.hasMemory()
+        && (!stream.hasPendingOutput()
+            || stream.computeAvailableBytes() >= Math.max(MIN_READ_BYTES, expectedRecordBytes))
         && (expectedRecordBytes <= MAX_READ_BYTES || stream.hasMemoryForRecord(expectedRecordBytes))
         && stream.pendingReadBytes + stream.getQueuedBacklogBytes() < MAX_PENDING_BYTES_PER_STREAM;
+  }
+
+  /**
+   * Under pressure, a read is limited to the stream's share. Otherwise every idle stream could take
+   * {@code MAX_READ_BYTES}, until the shares are below the size of an idle stream.
+   */
+  private static long computeAllowedBytes(FeedStream stream) {
+    return Math.max(MIN_READ_BYTES, stream.computeAvailableBytes());
   }
 
   private long getReadLimit(Subscription subscription) {
@@ -240,6 +253,12 @@ final class BacklogReader {
     if (chunk != null && chunk.frames.isEmpty()) {
       chunk.waiters.add(subscription);
     } else if (chunk != null && chunk.afterIndex == subscription.queuedIndex) {
+      if (chunk.lastIndex > chunk.afterIndex + 1
+          && chunk.byteCount > computeAllowedBytes(subscription.stream)) {
+        // The chunk exceeds the share, so the stream reads a part of it alone.
+        startRead(subscription, Math.min(readLimit, chunk.lastIndex), null);
+        return;
+      }
       subscription.advanceTo(chunk.lastIndex, chunk.lastMicros);
       chunk.frames.forEach(frame -> turns.chargeSend(frame.plainBytes));
       subscription.stream.backlog.add(subscription);
@@ -276,10 +295,11 @@ final class BacklogReader {
   private void startRead(
       Subscription subscription, long lastIndex, BacklogFrames.@Nullable Chunk chunk) {
     PartitionFeed feed = subscription.feed;
-    int readBytes = estimateReadBytes(subscription, lastIndex);
+    int estimatedBytes = estimateReadBytes(subscription, lastIndex);
+    int readBytes = (int) Math.min(estimatedBytes, computeAllowedBytes(subscription.stream));
     if (subscription.isUnbounded()) {
       cache.retainRecords(feed);
-      if (readBytes < MAX_READ_BYTES && lastIndex == getReadLimit(subscription)) {
+      if (estimatedBytes < MAX_READ_BYTES && lastIndex == getReadLimit(subscription)) {
         feed.cacheFillAfterIndex = subscription.queuedIndex;
       }
     }
@@ -326,6 +346,7 @@ final class BacklogReader {
   private void reserveBytes(FeedStream stream, int byteCount) {
     pendingReadBytes += byteCount;
     stream.pendingReadBytes += byteCount;
+    stream.updateCharge();
   }
 
   private void releaseBytes(FeedStream stream, int byteCount) {

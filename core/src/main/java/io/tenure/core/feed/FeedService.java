@@ -220,8 +220,13 @@ public final class FeedService implements Acceptor.Service, CommittedLogs.Listen
       return;
     }
     long phase = tickCount + stream.id;
-    if (phase % MAX_BATCH_TICKS == 0 || !stream.hasMemory()) {
+    // A share below one read limits the stream's rate, so it is checked on every tick.
+    if (phase % MAX_BATCH_TICKS == 0
+        || stream.computeAvailableBytes() < BacklogReader.MAX_READ_BYTES) {
       stream.updateCharge();
+      if (!stream.backlog.isEmpty()) {
+        backlog.scheduleReads(stream);
+      }
     }
     if (stream.isStalledOverShare()) {
       stream.refuseForMemory();

@@ -150,6 +150,16 @@ final class FeedStream {
     return memory.canCharge(0);
   }
 
+  /** Returns the unused part of the share, which is unlimited without pressure. */
+  long computeAvailableBytes() {
+    return memory.computeAvailableBytes();
+  }
+
+  /** Returns whether the stream has a pending read or unsent output of its own. */
+  boolean hasPendingOutput() {
+    return pendingReadBytes > 0 || queuedBacklogBytes > 0 || connection.getQueuedBytes() > 0;
+  }
+
   /** Returns whether a record of {@code recordBytes} fits the share or the principal's excess. */
   boolean hasMemoryForRecord(int recordBytes) {
     return memory.canCharge(recordBytes) || excessOutput.isBelowLimit();
@@ -173,6 +183,7 @@ final class FeedStream {
             : BYTES
                 + (long) (subscriptionsByPartition.size() + requests.size())
                     * getSubscriptionBytes()
+                + pendingReadBytes
                 + outputBytes;
     memory.charge(byteCount - chargedBytes);
     chargedBytes = byteCount;

@@ -75,7 +75,7 @@ final class SharedReads {
         read.waiters.add(() -> readRecords(feed, afterIndex, lastIndex, readBytes, callback));
         return;
       }
-      List<LogRecord> records = selectRecords(read.records, afterIndex, lastIndex);
+      List<LogRecord> records = selectRecords(read.records, afterIndex, lastIndex, readBytes);
       if (!records.isEmpty()) {
         loop.execute(() -> callback.accept(records));
         return;
@@ -99,15 +99,19 @@ final class SharedReads {
         });
   }
 
+  /** The result ends with the record that reaches {@code readBytes}, at the latest. */
   private static List<LogRecord> selectRecords(
-      List<LogRecord> records, long afterIndex, long lastIndex) {
+      List<LogRecord> records, long afterIndex, long lastIndex, int readBytes) {
     int start = 0;
     while (records.get(start).getIndex() <= afterIndex) {
       start++;
     }
-    int end = records.size();
-    while (end > start && records.get(end - 1).getIndex() > lastIndex) {
-      end--;
+    int end = start;
+    long selectedBytes = 0;
+    while (end < records.size()
+        && records.get(end).getIndex() <= lastIndex
+        && selectedBytes < readBytes) {
+      selectedBytes += records.get(end++).getSize();
     }
     return records.subList(start, end);
   }

@@ -1,7 +1,6 @@
 package io.tenure.verification.simulator.scenario;
 
 import static java.time.Duration.ofMillis;
-import static java.time.Duration.ofNanos;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -70,14 +69,18 @@ class StalledFeedReaderTest {
 
   @Test
   void servesABacklogReaderBesideStalledOnesOfItsPrincipal() {
-    SimulatedClient client = writeBacklog();
-    MemoryPool buffers = cluster.getPrimary(0).getAdmission().memory().getBuffers();
-    while (!buffers.isUnderPressure()) {
-      SimulatedClient stalledReader = cluster.connectClient();
-      cluster.awaitResult(stalledReader.getApi().openFeedAsync(FeedOptions.fromEarliest()));
-      stalledReader.pause();
-      cluster.runFor(ofMillis(100));
+    int valueCount = 200;
+    SimulatedClient client = cluster.connectClient();
+    for (int count = 0; count < valueCount; count++) {
+      cluster.awaitResult(client.getApi().putAsync("key", Arrays.copyOf(createValue(), 100_000)));
     }
+    MemoryPool buffers = cluster.getPrimary(0).getAdmission().memory().getBuffers();
+    SimulatedClient readers = cluster.connectClient();
+    for (int count = 0; count < READER_COUNT; count++) {
+      cluster.awaitResult(readers.getApi().openFeedAsync(FeedOptions.fromEarliest()));
+    }
+    readers.pause();
+    cluster.runUntil(buffers::isUnderPressure);
     cluster.runFor(ofMillis(200));
 
     FeedReader reader =
@@ -88,38 +91,6 @@ class StalledFeedReaderTest {
           cluster.awaitResult(reader.pollAsync(ofMillis(500))).orElseThrow().changes().size();
     }
     assertThat(buffers.isUnderPressure()).isTrue();
-  }
-
-  /** The burst leaves shares below one stream's size, until its streams are closed after 2 s. */
-  @Test
-  void servesABacklogReaderOnceABurstOfStalledOnesIsClosed() {
-    SimulatedClient client = writeBacklog();
-    SimulatedClient readers = cluster.connectClient();
-    for (int count = 0; count < READER_COUNT; count++) {
-      cluster.awaitResult(readers.getApi().openFeedAsync(FeedOptions.fromEarliest()));
-    }
-    readers.pause();
-    cluster.runUntil(cluster.getPrimary(0).getAdmission().memory().getBuffers()::isUnderPressure);
-    long pressureNanos = cluster.getNanos();
-    cluster.runFor(ofMillis(200));
-
-    FeedReader reader =
-        cluster.awaitResult(client.getApi().openFeedAsync(FeedOptions.fromEarliest()));
-
-    for (int changeCount = 0; changeCount < 10; ) {
-      changeCount +=
-          cluster.awaitResult(reader.pollAsync(ofMillis(2_500))).orElseThrow().changes().size();
-    }
-    assertThat(ofNanos(cluster.getNanos() - pressureNanos)).isLessThan(ofMillis(2_500));
-  }
-
-  /** Writes 20 MB, and returns the client that did. */
-  private SimulatedClient writeBacklog() {
-    SimulatedClient client = cluster.connectClient();
-    for (int count = 0; count < 200; count++) {
-      cluster.awaitResult(client.getApi().putAsync("key", Arrays.copyOf(createValue(), 100_000)));
-    }
-    return client;
   }
 
   private void openStalledReaders(ClientOptions readerOptions) {
