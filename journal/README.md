@@ -15,6 +15,7 @@ Name a design note `with-hyphens.md` and a note on a bug `with_underscores.md`. 
 - [Admission](admission.md)
 - [Application cursors and consumers over HTTP](application-cursors.md)
 - [The audit of 0.3.0](audit-of-0.3.0.md)
+- [The audit of read locks, batches and the reworked data path](audit-of-read-locks-and-batches.md)
 - [The audit of transactions across partitions and lock groups](audit-of-transactions-and-lock-groups.md)
 - [The independent audit](audit.md)
 - [Backup through the feed, and tokens after a restore](backup.md)
