@@ -122,6 +122,7 @@ Name a design note `with-hyphens.md` and a note on a bug `with_underscores.md`. 
 - [Atomic reads of keys with a lease](read-locks.md)
 - [Rebuilding a busy partition](rebuild.md)
 - [Expiry by record ages](record-ages.md)
+- [The regression scripts on 0.3.0](regression-scripts-of-0.3.0.md)
 - [Renewal timing](renewal-timing.md)
 - [The packages of replication](replication-packages.md)
 - [Replication streams and catch-up](replication-streams.md)
