@@ -5,7 +5,7 @@ Name a design note `with-hyphens.md` and a note on a bug `with_underscores.md`. 
 
 ## Design notes
 
-162 notes. Each has a problem, the options with their numbers, and the decision.
+165 notes. Each has a problem, the options with their numbers, and the decision.
 
 - [What each overload mechanism is worth](ablation.md)
 - [Waiters that are no longer there](absent-waiters.md)
@@ -99,6 +99,7 @@ Name a design note `with-hyphens.md` and a note on a bug `with_underscores.md`. 
 - [Raft for the managers](manager-raft.md)
 - [The cost of many partitions on one node](many-partitions.md)
 - [Expiring many leases or keys at once](mass-expiry.md)
+- [The measurements of 0.3.0](measurements-of-0.3.0.md)
 - [The fixed memory bugs at ten times their size](memory-bugs-at-ten-times.md)
 - [Memory and disk growth](memory-growth.md)
 - [A million leases](million-leases.md)

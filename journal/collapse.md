@@ -33,7 +33,7 @@ The guesses were a full commit window and the compiler. A log of each second on 
 | Writes that waited for the commit window halved the window of the same client's gets | By reading | Reads and writes have a window each |
 
 The first local run had all but the third change, and was no better: 48,000 operations/s against 65,000, on a busier machine. With the third and a generator heap of 14 GiB it
-had 85,000 and saturated loops. So the changes' separate gains are not known. [The results](../docs/performance.md#overload) have all of them, and the generator's default heap.
+had 85,000 and saturated loops. So the changes' separate gains are not known. [The results](earlier-figures.md#overload) have all of them, and the generator's default heap.
 
 What remains is the cold capacity, about 80,000 operations/s for 5 s and 127,000 for the next 5. The compiler takes 7 to 8 µs per operation over the first 40 s. The outage above was not run again.
 

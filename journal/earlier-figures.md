@@ -1,7 +1,7 @@
 # Earlier figures
 
-Measurements of earlier commits, with their commands. Except for the first two sections and "The state store and extreme workloads", they are of release 0.1.0 or its
-predecessors, most of them with small data and without TLS. [Performance](../docs/performance.md) has the current figures.
+Measurements of earlier commits, with their commands. Most of those from "Against other stores" to "Overload" are of release 0.1.0 or its
+predecessors, with small data and without TLS. [Performance](../docs/performance.md) has the current figures.
 
 ## The cost of confirmed reads
 
@@ -519,3 +519,132 @@ Release 0.1.0 met the limits at no rate that was tried. These runs alternate wit
 | c2b9e497 | 3 | 3.8 to 8.6 | 2.7 to 3.1 / 10 to 16 | 14 to 21 | 30 to 32 | 0 |
 
 The host took no CPU time in them. In 51 of the 54 slow seconds of c2b9e497 an event loop was saturated, while 1.2 to 1.4 of the six cores were idle on average.
+
+## The production shape at d88a2b3f
+
+Three nodes with two cores and 8 GiB each, TLS, 82 partitions, 10 GB of data and confirmed reads, on a 32-core AMD EPYC virtual machine that ran nothing else. Retention is capped at 2 GiB.
+The limits are a p99 of 10 ms for every operation type and of 250 ms for feed lag, with no failed request or lost lease.
+**The target is 40,000 operations/s per core, and is missed. One trial met the limits at 25,000.**
+
+```sh
+bench/capacity --rates 25000,30000 --warmup 80 --duration 60 --set retention_bytes=2GiB
+```
+
+These are the three runs of d88a2b3f, with trials of 60 s instead of ten minutes. In two of them the hypervisor withheld much CPU time. No trial lost a lease.
+
+| Per core | CPUs that the hypervisor took, of six | Get p99, ms | Put p50 / p99 | Remote fenced put p99 | Renewal p99 | Feed lag p99 | Failed calls | CPU per operation, µs |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 25,000 | 0.00 | 4.5 | 2.4 / 6.5 | 6.8 | 7.3 | 147 | 0 | 31 |
+| 30,000 | 0.00 | 5.7 | 2.7 / 8.4 | 8.6 | 10.4 | 160 | 0 | 26 |
+| 25,000 | 0.37 | 1,786 | 19 / 242 | 202 | | 477 | 0 | 33 |
+| 30,000 | 1.13 | | | | | 3,195 | 3.6 million | 39 |
+| 25,000 | 0.36 | | | | | 1,024 | 3.0 million | 54 |
+
+The third run timed out before its trial at 30,000. [The journal](event-loop.md#the-production-shape-after-the-second-poll) has 0.2.0 beside it.
+
+The figures of commits before 0.2.0 in the following sections were measured with `read_lease=100ms`, so [their gets are faster](#the-cost-of-confirmed-reads).
+
+## Other stores at 78eea72b
+
+**Tenure misses the target of twice the best peer, Valkey, and meets that of three times Oxia for inserts.** Valkey has [weaker guarantees](../docs/peers.md#guarantees-as-configured).
+Each cell is the range of three alternating trials without TLS, in thousands per second. [Peers](../docs/peers.md) has the method.
+
+```sh
+bench-peers/compare --peers PEERS --cores 0-23 --output results --systems tenure,valkey,oxia --cases put,mixed,locks,insert --warmup-seconds 8 --seconds 20
+```
+
+| Case | Tenure | Peer | Ratio of medians | Tenure's busy cores, of six |
+| --- | --- | --- | --- | --- |
+| Puts | 148 to 306 | Valkey: 152 to 210 | 1.08 | 2.9 to 4.1 |
+| 70% gets, 30% puts | 630 to 705 | Valkey: 351 to 515 | 1.60 | 4.1 to 4.3 |
+| Inserts | 380 to 426 | Valkey: 393 to 458 | 0.91 | 5.7 to 5.8 |
+| Lock cycles | 182 to 224 | Valkey: 239 to 273 | 0.83 | Not recorded |
+| Inserts, none failed | 272 to 320 | Oxia 0.17.1: 76 to 89 | 3.36 | 5.5 to 5.6 |
+
+The first three rows are of 78eea72b on an idle AMD EPYC virtual machine. Lock cycles are of db356f13 on such a machine, in trials of 10 s. The last row is of 1c118828 on 13 cores of an Intel Xeon one. All servers share one disk.
+
+## Extreme workloads
+
+`bench/cliffs --duration 20 CASE` offers 80% of a workload's capacity, at which no request may fail. Nodes have two cores and 2 GiB. **One run each on a busy machine, so the rates are rough.**
+[The other cases](#the-state-store-and-extreme-workloads) were measured at an earlier commit, and failed no request.
+
+| Case | Generator's cores | Capacity per second | Get p99, ms | Put p99, ms | Failed |
+| --- | --- | --- | --- | --- | --- |
+| `uniform` | 8; 2 | 104,000; 98,000 | 754; 120 | 750; 62 | 0; 0 |
+| `value-16B` | 8; 2 | 219,000; 172,000 | 35; 938 | 51; 946 | 0; 0 |
+| `http`, without TLS | 8; 2 | 10,400; 15,900 | 967; 15,073 | 971; 15,073 | 0; 0 |
+
+Over HTTP, the generator used all of its two cores and fell behind.
+
+## Two hours
+
+`bench/stress soak --scale 0.2 --case-cores 8` ran `factory` at 35,000 operations/s once, at f35e8462, with 1 GB of data and without TLS. From the tenth minute on, the largest heap after a collection
+stayed at 562 to 606 MiB, resident memory at 1.82 GiB and a node's disk use at 1,414 to 1,496 MiB. The median second's p99 was 7 to 16 ms. Some gets were refused as overloaded; their number was not recorded.
+
+## Gateways and watches
+
+Three nodes, the [gateways](../docs/gateways.md) and the generators share 9 cores of an otherwise busy 32-core Intel Xeon virtual machine, with TLS, at `104522da`. A range is from three runs, any other figure from one, and no request failed.
+[Sizing](../docs/sizing.md#gateways-and-clients) has a gateway's present cost per call and per client. `factory` runs at 8,800 operations/s from 300 clients. [The journal](gateway.md#three-ways) compares direct clients, gateways and forwarding by nodes.
+
+| Command | Case | Result |
+| --- | --- | --- |
+| `bench/gateways direct`, `bench/gateways gateway` | Get p50 in `factory` without readers | 0.46 ms direct, 0.56 ms through a gateway |
+| | A node's connections with 3,000 clients | 3,005 direct, 6 through a gateway |
+| `bench/clients` | Clients that start at once | 1,920 direct in 3.3 s; 12,000 through gateways in 9.4 s |
+| `bench/gateway-faults 4096` | Longest stall of a call; no lease is lost | 371 to 781 ms after a kill, 678 to 735 ms after a pause |
+| | Feed lag p99 of 60 readers, each with 4,096 subscriptions to move | 1.2 s twice, and 12 s in a run that stalled before its first fault |
+
+`bench/watchers PORT CLIENTS` adds 12,000 watchers on three gateways. Without them, the get p99 of `factory` is 3.1 to 14 ms.
+
+| Watchers | Clients | Notification p99, ms | Get p99, ms |
+| --- | --- | --- | --- |
+| Of their own keys, with 1,200 puts/s | 900 | 2.1 to 15 | 14 to 193 |
+| | 9,000 | 70 to 106 | 201 to 504 |
+| Of one key, with 1 put/s | 900 | 206 to 330 | 25 to 84 |
+| | 9,000 | 285 to 909 | 73 to 377 |
+
+**On these cores the watches miss their targets:** a notification p99 of 10 ms for own keys (met in two runs with 900 clients) and 100 ms for one key, and a get p99 under 1.5 times that without watchers.
+`factory` alone takes five of the cores. A gateway spends a fifth of a core on 3,000 clients that watch one key, and a socket write per watcher and change ([details](watches.md#on-nine-shared-cores)).
+
+## Greedy clients before 0.2.0
+
+Measured at 769bbec on a virtual machine with eight cores, with small data and without TLS; the cases with * at f898effb, on eight cores of a busy 32-core machine. The target: beside greedy clients, a calm client's p99 stays under three times
+its calm value, and no lease of 1 s is lost. **In three runs of each case the calm client lost no lease and no call. The p99 target is missed beside bulk writes, a flood, and on a small heap.**
+
+```sh
+bench/stress greedy-gets large-gets greedy-puts large-puts flood backlog-60 small-heap
+```
+
+| Case | Greedy clients | Median second's p99 before, ms | During | Ratio | Longest call, ms |
+| --- | --- | --- | --- | --- | --- |
+| `greedy-gets` | 4, with 50,000 gets in flight each | 4.6 to 13.5 | 8.2 to 16.5 | 0.8 to 1.8 | 75 |
+| `large-gets` | 200 read values of 1 MiB | 4.5 to 5.7 | 5.8 to 8.8 | 1.1 to 1.6 | 410 |
+| `greedy-puts`* | 4, with 20,000 puts in flight each. One run had 43 evictions | 5.7 to 7.3 | 34 to 58 | 6.0 to 7.9 | 130 |
+| `large-puts` | 200 write values of 1 MiB; the nodes share one disk | 2.8 to 11.3 | 43 to 151 | 10 to 17 | 1,925 |
+| `flood`* | 6 ignore their window, and are refused 750,000 times a second | 4.8 to 6.0 | 58 to 63 | 9.7 to 13 | 105 |
+| `backlog-60`* | 60 readers on one core open 40 s of backlog, at 4,500 puts/s | 13 to 17 | 6.4 to 17 | 0.4 to 1.3 | 72 |
+| `small-heap` | As `large-gets`, with 100 values and heaps of 256 MiB | 4.1 to 14.2 | 7.3 to 164 | 1.8 to 12 | 782 |
+
+Nodes with heaps of 1 GiB stayed within 1.3 GiB of resident memory. The following cases ran at f898effb on the same eight cores, the first three with `--scale 0.1`.
+
+| Case | Runs | Target | Result |
+| --- | --- | --- | --- |
+| `random-pauses`: some node pauses every second | 3 | No failed call | None failed, and no lease was lost; p99 1.6, 2.1 and 3.4 s |
+| `recovery`: six times the rate for 10 s | 1 | Calm within 10 s | 3 s |
+| `kill-64` at 35,000 operations/s | 1 | 200 ms, no refusal | The kill stalled calls for 226 ms, which is a miss, and the restart for 107 ms. None failed |
+| `catch-up-60`: 60 readers return at 60,000 operations/s | 1 | They catch up | Missed: still behind after 29 s, and 270,553 calls were refused by their client. Readers and writers shared one process on two cores |
+
+## Beyond capacity on one CPU
+
+Six nodes share one CPU of a 32-core machine, and complete about 11,000 operations/s. Measured at f941f987 in two runs, the second on a host that withheld much CPU time.
+**No lease was lost and no replica evicted, but the p99 misses its target of 1 s.** [The journal](admission-by-time.md) has 0.2.0 beside it.
+
+```sh
+bench/saturation --scale 0.1 --warmup 28 11000:10 44000:60 5000:10 5000:5
+```
+
+| Offered per second | Completed | p99 of answered calls in the median second, s |
+| --- | --- | --- |
+| 11,000 | 10,773; 6,195 | 1.5; 3.8 |
+| 44,000, for 60 s | 14,737; 6,976 | 1.3; 1.7 |
+| 5,000, in the next 10 s | 6,248; 5,640 | 0.14; 0.69 |

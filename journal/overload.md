@@ -1,6 +1,6 @@
 # Overload
 
-[The results](../docs/performance.md#overload) have the method. Figures here are single runs of `bench/stress` on ten cores of a machine that
+[The results](earlier-figures.md#overload) have the method. Figures here are single runs of `bench/stress` on ten cores of a machine that
 ran other benchmarks on its other cores and on the same disk. Versions were not alternated.
 
 Overload has to become refusals before it becomes delay, because a delayed heartbeat is a failover and a delayed renewal is a lost

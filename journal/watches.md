@@ -47,7 +47,7 @@ These came from reading the code, and their gain was not measured.
 
 ## On nine shared cores
 
-With the watchers in a process of their own, on 9 cores of a 32-core Intel Xeon machine at a load average near 40. [Performance](../docs/performance.md#gateways-and-watches) has the results.
+With the watchers in a process of their own, on 9 cores of a 32-core Intel Xeon machine at a load average near 40. [Earlier figures](earlier-figures.md#gateways-and-watches) has the results.
 The first script measured own keys on cold servers and the baseline last; the nodes' compilers then took two cores. It now warms the servers first.
 
 | Load by itself | Cores: generator | Gateways | Nodes |
