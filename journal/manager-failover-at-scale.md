@@ -16,7 +16,7 @@ The command had been broken for some time, because nothing runs it. The simulato
 | A node left a leader that was 300 ms late, and attached again with a handshake and all its reports | By reading | It searches beside the link, and a reply ends the search |
 | The new leader's classes filled the initial metaspace | A full collection of 100 and 180 ms, just after two of two elections | `-XX:MetaspaceSize=128m` |
 | Raft's heartbeats share the loop with the leader's first work, in interpreted code | The loop was saturated for a second | Managers use the nodes' [heartbeat thread](heartbeats.md). Planning gets a tenth of the leader's time |
-| Followers time out within 50 ms of each other, and grant every pre-vote | 60 of 100 simulated elections split, with five managers and delays and syncs of 2 to 20 ms | `CandidateArbiter`: 3 of 100. Median 614 to 553 ms, p90 820 to 593, maximum 1,255 to 898 |
+| Followers time out within 50 ms of each other, and grant every pre-vote | 60 of 100 simulated elections split, with five managers and delays and syncs of 2 to 20 ms | `CandidateArbiter`: 3 of 100. Median 614 to 553 ms, p90 820 to 593, maximum 1,255 to 898. **Reverted** (b3f90ee9): with it, 2 of the 100 seeds of `RaftFaultSimulationTest` had no leader for 30 s, and three cases of `StartupRecoveryTest` failed. The mechanism was not found. The fleet's run below had the arbiter |
 | A node listened during its replay and its search, and refused each caller after the handshake. Gateways and peers retry within 100 ms | By reading: up to 500 handshakes a second on each cold node, and 1,500 on each gateway | After two such refusals their delay doubles, up to 800 ms |
 
 ## Results

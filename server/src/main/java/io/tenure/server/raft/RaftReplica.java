@@ -40,8 +40,6 @@ final class RaftReplica {
     void onLeadershipChanged(boolean leader);
   }
 
-  private final EventLoop loop;
-  private final CandidateArbiter arbiter;
   private final DurableRaftStore store;
   private final FailureLatch failureLatch;
   private final Listener listener;
@@ -60,8 +58,6 @@ final class RaftReplica {
       FailureLatch failureLatch,
       int snapshotInterval,
       Listener listener) {
-    this.loop = loop;
-    this.arbiter = new CandidateArbiter(GroupMember.decode(store.getIdentity().getMember()));
     this.store = store;
     this.failureLatch = failureLatch;
     this.listener = listener;
@@ -205,9 +201,6 @@ final class RaftReplica {
   }
 
   void handleRpc(GroupMember sender, RaftProto.Rpc rpc) {
-    if (!arbiter.acceptsRpc(rpc, loop.getNanos())) {
-      return;
-    }
     if (rpc.getTerm() >= state.term() && rpc.hasAppend()) {
       store.checkLeaderPosition(sender, rpc.getAppend().getPreviousPosition());
       rpc.getAppend()
@@ -337,10 +330,7 @@ final class RaftReplica {
               if (!(message instanceof AppendEntriesRequest)) {
                 store.flush();
               }
-              RaftProto.Rpc rpc = RpcCodec.encode(message, getPromotionIndex(receiver));
-              if (arbiter.checkOutgoingRpc(receiver, rpc, loop.getNanos())) {
-                listener.sendRpc(receiver, rpc);
-              }
+              listener.sendRpc(receiver, RpcCodec.encode(message, getPromotionIndex(receiver)));
             });
       }
     }

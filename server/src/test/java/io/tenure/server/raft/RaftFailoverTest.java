@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tenure.server.raft.SimulatedGroup.Manager;
 import io.tenure.simulation.LoopStall;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
@@ -61,34 +60,6 @@ final class RaftFailoverTest {
     long[] millis = measureFailoverMillis("kill", leader -> leader.process.kill());
     assertThat(millis[90]).isLessThan(100);
     assertThat(millis[99]).isLessThan(500);
-  }
-
-  @Test
-  void rarelySplitsTheVoteOfFourManagersOnASlowNetwork() {
-    int splitCount = 0;
-    long[] millis = new long[100];
-    for (int seed = 0; seed < millis.length; seed++) {
-      SimulatedGroup group = SimulatedGroup.createBootstrapped(seed, 5, 512);
-      group.network.setDelay(ofMillis(2), ofMillis(20));
-      group.managers.forEach(
-          manager -> manager.machine.getDisk().setSyncLatency(ofMillis(2), ofMillis(20)));
-      group.simulation.runFor(ofMillis(500 + seed));
-      Manager oldLeader = group.awaitLeader();
-      int oldTerm = oldLeader.readLastPosition().getTerm();
-      long startNanos = group.simulation.getNanos();
-      oldLeader.machine.losePower();
-      group.commitCommands(1);
-      millis[seed] = (group.simulation.getNanos() - startNanos) / 1_000_000;
-      splitCount += group.awaitLeader().readLastPosition().getTerm() > oldTerm + 1 ? 1 : 0;
-    }
-    Arrays.sort(millis);
-    LOGGER.info(
-        "{} split votes: median {} ms, p90 {} ms, maximum {} ms",
-        splitCount,
-        millis[50],
-        millis[90],
-        millis[99]);
-    assertThat(splitCount).isLessThan(10);
   }
 
   @Test
