@@ -48,6 +48,7 @@ final class Level2HistorySearch implements HistoryCopier {
 
   private List<Member> sources = List.of();
   private @Nullable HistoryDownload download;
+  private @Nullable Member lastFailedSource;
 
   /** The log's first index when it was last examined. A higher one shows a new loss. */
   private long firstIndex;
@@ -216,6 +217,7 @@ final class Level2HistorySearch implements HistoryCopier {
 
   @Override
   public void handleFailure() {
+    lastFailedSource = download == null ? null : download.getSource();
     failureCount += exhaustedSources.isEmpty() ? 0 : 1;
     endDownload(RETRY_NANOS);
   }
@@ -271,11 +273,18 @@ final class Level2HistorySearch implements HistoryCopier {
     return sources.stream().filter(this::isAvailable).toList();
   }
 
-  /** The first attempt goes to the primary, which has just proved to be reachable. */
-  private void startDownload(List<Member> candidates, Member primary) {
-    if (candidates.isEmpty()) {
+  /**
+   * The first attempt goes to the primary, which has just proved to be reachable. A retry goes to
+   * another source if there is one, because each attempt at a silent source takes a timeout.
+   */
+  private void startDownload(List<Member> availableSources, Member primary) {
+    if (availableSources.isEmpty()) {
       return;
     }
+    List<Member> candidates =
+        availableSources.stream()
+            .filter(source -> availableSources.size() == 1 || !source.equals(lastFailedSource))
+            .toList();
     Member source =
         retryNanos == Long.MIN_VALUE && candidates.contains(primary)
             ? primary
