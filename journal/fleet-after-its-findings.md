@@ -32,7 +32,7 @@ Commit b3f90ee9, in the order preload, `faults`, floor, `power`, and 1,000,000 o
 | 60 s at 1,000,000: failed calls; get p50 / p99; lag p99, ms | 47,733; 132 / 2,703; 19,792 | 26,590; 133 / 512; 21,234 |
 
 1. **The zone cut lost no lease and failed no call.** One run does not exclude the loss: last time it needed a client machine that was already behind.
-2. **One election was enough.** The stall still misses 1 s, but so do calm calls on these machines.
+2. **One election was enough.** The stall still misses 1 s, but so do calm calls on these machines. That commit had an arbiter of candidates, which b409701c reverted because it left two seeds without a leader, so a split vote is again possible.
 3. **The power loss still misses, although less data favoured it.** It failed 7.9 million calls and lost 13,955 leases; no partition served for 32 s, which is three lease periods. The managers had a leader after 5 s.
    On the two servers whose logs I read, the nodes' `main` began after 13 to 14 s, probably because the JVM first touches its whole heap. Their stores were open after 18 s, and they found the leader after 24 and 29 s.
    The leader marked nodes as down once the first one had registered, so the restart cost 9,133 evictions and 4,264 failovers. From 62 s on, at most six calls a second failed.
@@ -49,3 +49,25 @@ The machines' kernels take more CPU than Tenure does: 1.5 of a calm server's 2.3
 3. Do nodes find the leader at once after a power loss, with more time for handshakes? Smaller clusters never showed that delay.
 
 I first planned 21 machines for the upgrade alone. The other two need the full size, so one cluster answers all three.
+
+## Results at fb489efd
+
+The cluster started on 0.2.0 with 500 GB, and was held for 39 minutes, or 334 core-hours. One run each. `tenure check` found no violation in `upgrade` and `faults`, durability included.
+**These machines were starved:** the hypervisor took at least 1.8 of the four cores from a tenth of the servers, against 0.36 in the run above. I saw that only in the reports, and ran no floor.
+
+| Window | Get p50 / p99, ms | Failed calls / leases lost | Evictions | Partition-seconds with three replicas |
+| --- | --- | --- | --- | --- |
+| 0.2.0, 30 s without a fault | 50 / 322 | 0 / 0 | 2,390 | 78% |
+| Zone 0; 1; 2 is upgraded, 75 s each | 54 to 57 / 414 to 946 | 296 / 282; 384 / 370; 147 / 47 | 6,373; 5,320; 5,807 | 45 to 57% |
+| The gateways are upgraded | 119 / 858 | 106 / 18 | 1,598 | 65% |
+| fb489efd, 30 s without a fault | 53 / 546 | 8 / 0 | 1,892 | 65% |
+| Seven faults | 51 to 71 / 477 to 623 | 592 / 0 | 16,857 | 64 to 74% |
+| A zone is cut off | 67 / 647 | 127 / 5 | 8,191 | 45% |
+
+1. **The upgrade lost 717 leases and failed 934 calls.** It did not follow the documented steps, which restart one machine at a time and wait for health. The scenario restarts a zone every 75 s, and a fifth of the partitions already had only two copies,
+   so many were left with one. The documented upgrade would have waited, perhaps without end. The scenario should wait for health; the target is not shown.
+   Four of the 150 nodes had not registered 115 s after their restart, so the first `upgrade finalize` was refused, and a later one passed. The one whose log I read took 118 s to open 8.4 GB, and its neighbour 10 s for 7.0 GB. The cause is not known.
+2. **The faults lost five leases, in the zone cut.** The cluster had not recovered from the upgrade: 221 partitions were degraded and 120 moving shortly before the run. Under load a third were degraded throughout, and the manager suppressed 72 nodes as flapping in about four minutes.
+   So the health budget does not keep three copies when this many servers are starved, and evicts nearly as often as 0.2.0 did. Starvation, the rebuilds after the upgrade, the larger data and the commits since b3f90ee9 were not separated.
+3. **Nodes now find the leader at once.** On all 75 servers, the first node registered 0.2 to 1.4 s after its log replay, against 6 and 10 s on the two servers read above. The start is now the limit:
+   `main` began 9 to 28 s after the power's return, and the nodes registered after 18 to 69 s. I gave the machines back before this run's report was complete, so it has no figures of calls and no check.
