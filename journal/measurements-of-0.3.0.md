@@ -3,6 +3,28 @@
 Every run behind [Performance](../docs/performance.md), which has the commands, and the runs that it leaves out. Each table comes from one 32-core AMD EPYC virtual machine that ran nothing else,
 in the order of its rows. Steal is in CPUs. No run reported a violation, but the exit code of `bench/recovery`, which is its only report of one, was not kept. Machine time allowed one run of most cases, where three beside 0.2.0 were planned.
 
+## The production shape
+
+0b250b40 against 0.2.0 under the same generator, with 80 s of warm-up. Six full runs did not fit the machine's hour, nor two full clusters safely its disk, so **0.2.0 ran for 60 s on a new cluster with 2 GB,** and 0b250b40 on a restarted one with 10 GB.
+Cells are p50 / p99 in ms. No run lost a lease.
+
+| Commit | Per core | Seconds | Steal | Get | Put | Remote fenced put | Renewal | Failed calls; in the warm-up | CPU per operation, µs: total; loops |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 81454e76 | 25,000 | 60 | 0.08 | 3.5 / 266 | 5.2 / 107 | 8.6 / 116 | 5.8 / 48 | 0; 0 | 30.2; 18.6 |
+| 0b250b40 | 25,000 | 600 | 0.28 | 2.8 / failed | 4.2 / failed | 4.6 / failed | 4.7 / 166 | 11,057,172; 28,022 | 35.8; 20.9 |
+| 81454e76 | 25,000 | 60 | 0.00 | 1.8 / 10.4 | 2.7 / 13.8 | 4.6 / 17.8 | 3.1 / 13.5 | 0; 0 | 29.4; 18.3 |
+| 0b250b40 | 25,000 | 600 | 0.00 | 1.6 / 5.2 | 2.6 / 7.8 | 3.4 / 7.9 | 2.8 / 7.9 | 0; 0 | 30.6; 18.2 |
+| 81454e76 | 25,000 | 60 | 0.00 | 1.9 / 14.3 | 2.8 / 17.4 | 4.8 / 22.4 | 3.3 / 16.3 | 0; 0 | 29.7; 18.4 |
+| 0b250b40 | 40,000 | 40 | 0.00 | 4.8 / 281 | 8.8 / 23.7 | 10.8 / 27.1 | 9.0 / 20.2 | 0; 246,045 | 22.5; 11.9 |
+| 0b250b40 | 25,000 | 600 | 0.00 | 1.7 / 6.2 | 2.7 / 9.3 | 3.5 / 10.05 | 2.9 / 9.5 | 0; 0 | 30.7; 18.3 |
+
+- Without steal, the p99 is about half of 0.2.0's, for the same CPU time. The durations and data sizes differ, so that ratio is rough.
+- The first run of 0b250b40 held its rate from second 0 to 260, and then the failures began. Its steal is a mean of ten minutes; the machine's 32 CPUs waited 1,358 s for the host, against 4 and 10 s in the other two.
+  Of its 313 slow seconds, 141 had a late generator and 95 more had steal. No run of 0.2.0 met such a host here.
+- The quiet runs had 43 and 71 s with a p99 over 10 ms, up to 108 ms. Most of the worst were in the first minute, and all but one coincided with a saturated event loop.
+- At 40,000 the servers complete the rate on 5.4 of six CPUs, with a loop busy for 98% of the time. The loop is the next bottleneck. Its cost per operation falls as its batches grow, and they set the latency.
+- Rates between 25,000 and 40,000 were not run with 10 GB. A rule chosen beforehand would have tried 30,000 after a run whose worst p99 was at most 7.5 ms.
+
 ## Forty nodes
 
 Each commit runs its own generator. Steal is the run's mean, of 32 CPUs. The tables of three machines are joined here.
