@@ -67,7 +67,7 @@ The cluster started on 0.2.0 with 500 GB, and was held for 39 minutes, or 334 co
 1. **The upgrade lost 717 leases and failed 934 calls.** It did not follow the documented steps, which restart one machine at a time and wait for health. The scenario restarts a zone every 75 s, and a fifth of the partitions already had only two copies,
    so many were left with one. The documented upgrade would have waited, perhaps without end. The scenario should wait for health; the target is not shown.
    Four of the 150 nodes had not registered 115 s after their restart, so the first `upgrade finalize` was refused, and a later one passed. The one whose log I read took 118 s to open 8.4 GB, and its neighbour 10 s for 7.0 GB. The cause is not known.
-2. **The faults lost five leases, in the zone cut.** The cluster had not recovered from the upgrade: 221 partitions were degraded and 120 moving shortly before the run. Under load a third were degraded throughout, and the manager suppressed 72 nodes as flapping in about four minutes.
+2. **The faults lost five leases, in the zone cut.** The cluster had not recovered from the upgrade: 221 partitions were degraded and 120 moving shortly before the run. Under load a third were degraded throughout, and the manager suppressed a node as flapping 72 times in about four minutes.
    So the health budget does not keep three copies when this many servers are starved, and evicts nearly as often as 0.2.0 did. Starvation, the rebuilds after the upgrade, the larger data and the commits since b3f90ee9 were not separated.
 3. **Nodes now find the leader at once.** On all 75 servers, the first node registered 0.2 to 1.4 s after its log replay, against 6 and 10 s on the two servers read above. The start is now the limit:
    `main` began 9 to 28 s after the power's return, and the nodes registered after 18 to 69 s. I gave the machines back before this run's report was complete, so it has no figures of calls and no check.
