@@ -36,6 +36,23 @@ No failure concerned the end of a lease or TTL.
 | 6ab5ac53 | 10,000 from 20,300,000 | 20305401 ran out of real time. Its replay kept committing up to second 289, ever more slowly: the simulated disks had 16,000 files, and sum their sizes at each measurement. Why the archives had so many files is not established |
 | The product code of 9231e46e, `--sites` | 1,500 from 20,400,000 | 20400676: with values of 1 MiB and a retention of 3 s, the active site's wiped replica had not rejoined after 180 s. The manager changed its learners every 5 s, as in 15513724 |
 
+## The final commits
+
+The aim was 100,000 seeds on the last commit, which takes about 70 minutes of all 32 cores. Builds and tests left far less, and one campaign was killed when the machine ran out of memory.
+
+| Commit | Seeds, at least | Failures |
+| --- | --- | --- |
+| Eleven commits from 03fb10ef to 5bde9fa0 | 1,500 each, from 22,001,000 | None |
+| fb489efd | 1,000 from 23,000,000 | None |
+| fb489efd, `--sites` | About 650 from 24,000,000 | 15, by [two wrong checks](review-of-two-site-checks.md) |
+| 972b96f2 | 12,000 from 25,000,000 | 25000774, which is open |
+| 972b96f2, `--sites` | 600 from 26,000,000 | None |
+
+**25000774 is a wrong answer.** With `read_lease=500ms`, the primary is frozen for 456 ms and replaced, while one client is cut off with it but keeps running. 371 ms after it resumes, it answers that client's atomic read of two of its keys with values that its successor had replaced 333 ms earlier.
+A get is protected from such a freeze. I suspect that a transaction with only gets lacks that check, but have not confirmed it in the code, and no fix was tried.
+
+`saturated_cluster_evicts_healthy_replicas` passed its one complete run on 972b96f2. An earlier start reached my timeout of 200 s without a verdict.
+
 ## Earlier campaigns
 
 Commit `41fb9cff` ran 74,000 new seeds between 15,500,000 and 15,575,999. **Five failed.** 15513724 showed [a long copy that was taken for a stall](long-copies.md). In 15550586, `TrafficIsBounded` counted an hour of idle feed frames that a paused gateway read at once. 15526874 and 15537415 showed bugs that `JoinClockTest` covers, and 15575668 a mistake of the reference log.
