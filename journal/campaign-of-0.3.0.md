@@ -49,7 +49,7 @@ The aim was 100,000 seeds on the last commit, which takes about 70 minutes of al
 | 972b96f2, `--sites` | 600 from 26,000,000 | None |
 
 **25000774 is a wrong answer.** With `read_lease=500ms`, the primary is frozen for 456 ms and replaced, while one client is cut off with it but keeps running. 371 ms after it resumes, it answers that client's atomic read of two of its keys with values that its successor had replaced 333 ms earlier.
-A get is protected from such a freeze. I suspect that a transaction with only gets lacks that check, but have not confirmed it in the code, and no fix was tried.
+The documents admit a stale read only if the caller freezes too. I suspect that a transaction with only gets lacks a check that a get has, but have not confirmed it in the code, and no fix was tried.
 
 `saturated_cluster_evicts_healthy_replicas` passed its one complete run on 972b96f2. An earlier start reached my timeout of 200 s without a verdict.
 
