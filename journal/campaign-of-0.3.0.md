@@ -49,7 +49,10 @@ The aim was 100,000 seeds on the last commit, which takes about 70 minutes of al
 | 972b96f2, `--sites` | 600 from 26,000,000 | None |
 
 **25000774 is a wrong answer.** With `read_lease=500ms`, the primary is frozen for 456 ms and replaced, while one client is cut off with it but keeps running. 371 ms after it resumes, it answers that client's atomic read of two of its keys with values that its successor had replaced 333 ms earlier.
-The documents admit a stale read only if the caller freezes too. I suspect that a transaction with only gets lacks a check that a get has, but have not confirmed it in the code, and no fix was tried.
+The documents admit a stale read only if the caller freezes too. I first suspected that the read lacked the caller's clock range, which was wrong: the frames show one.
+That range puts the call's start inside the freeze, while the read lease was still valid. The read found two intents, and the primary answered directly after its queries of their home returned, at 5.633 s, with no pong from node-4.
+So the likely cause is that the home had decided an intent before the read, and forgot the decision once the successor had resolved it. The old primary then took the intent for aborted, and its lease covered only the read's start, not that later answer.
+The fix to try is to confirm every reply that has waited for a query, whatever the lease. It is untried, and the cause is inferred from the trace.
 
 `saturated_cluster_evicts_healthy_replicas` passed its one complete run on 972b96f2. An earlier start reached my timeout of 200 s without a verdict.
 
